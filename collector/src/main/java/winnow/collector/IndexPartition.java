@@ -19,6 +19,7 @@ import winnow.collector.purge.SurvivorLookup;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.TrashWalkService;
 import winnow.collector.rebuild.HintSetter;
+import winnow.collector.rebuild.SupportMender;
 import winnow.collector.safety.Witness;
 import winnow.collector.search.SearchService;
 import winnow.collector.sweep.Sweeper;
@@ -63,6 +64,9 @@ final class IndexPartition implements PartitionState<Share> {
     LostReleases.serve(replica, index, copies);
     sweeper = new Sweeper(replica, index, copies, limits);
     judge = Judge.start(replica, index, copies, sweeper.forOvertaking(), dearSearches);
+    if (replica.partition() == Judge.partition(replica.partitions())) {
+      SupportMender.start(replica, limits, judge.supports(), copies.slow()::contains);
+    }
     ExplainService.serve(replica, index, history, judge, sweeper.approvals());
     purger = new Purger(replica, index, copies, limits, sweeper::isBehind);
   }

@@ -26,7 +26,7 @@ public final class RequestNames {
 
   private RequestNames() {}
 
-  /** The name is like {@code Enlist}, or {@code HintSetter$Enlist} for only one of several. */
+  /** The name is like {@code Enlist}, or {@code HintCalls$Enlist} for only one of several. */
   public static boolean is(String name, Object request) {
     return REQUESTS.computeIfAbsent(name, RequestNames::named).contains(request.getClass());
   }

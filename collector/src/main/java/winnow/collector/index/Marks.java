@@ -150,6 +150,13 @@ public final class Marks {
     return builtAt != 0 && judged.through() == 0;
   }
 
+  /**
+   * The TID as of which the marks and supports hold. The judge of a new index starts at its base.
+   */
+  public long judgedOrBase() {
+    return awaitsOldGarbage() ? base : judged.through();
+  }
+
   public Trash trash() {
     return trash;
   }

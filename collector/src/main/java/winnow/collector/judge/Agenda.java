@@ -42,16 +42,23 @@ final class Agenda {
    * @param keep gets those rows
    */
   static Agenda list(
-      RowSource source, boolean everyDrop, long mostWeight, Consumer<List<JudgeCalls.DatedRow>> keep) {
+      RowSource source,
+      boolean everyDrop,
+      long mostWeight,
+      Consumer<List<JudgeCalls.DatedRow>> keep) {
     Replica replica = source.replica();
     Viewpoint view = source.view();
     long after = source.after();
     int[] partitions = partitionsToAsk(replica, after, view.lens().asOf());
-    int busy = Math.max(Math.min(replica.partitions(), BUSY_PARTITIONS), partitions.length / MOST_OVERBOOKING);
+    int busy =
+        Math.max(
+            Math.min(replica.partitions(), BUSY_PARTITIONS), partitions.length / MOST_OVERBOOKING);
     int enough = Math.ceilDiv(source.limits().sweeping().judgedEvents(), busy);
     List<JudgeCalls.GetEvents> requests = new ArrayList<>();
     for (int to : partitions) {
-      requests.add(new JudgeCalls.GetEvents(to, view, after, enough, everyDrop, mostWeight / partitions.length));
+      requests.add(
+          new JudgeCalls.GetEvents(
+              to, view, after, enough, everyDrop, mostWeight / partitions.length));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
     List<JudgeCalls.Events> replies = source.ask(requests);

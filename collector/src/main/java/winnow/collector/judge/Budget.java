@@ -68,7 +68,8 @@ final class Budget {
   /** What it has spent, as a share of what a pass should. */
   double fullness() {
     return Math.max(
-        Math.max(charged(), steps / STEPS_A_ROW) / mostRows, rounds / (double) limits.commitRounds());
+        Math.max(charged(), steps / STEPS_A_ROW) / mostRows,
+        rounds / (double) limits.commitRounds());
   }
 
   /** The TIDs, or none if they all lie beyond the end. */

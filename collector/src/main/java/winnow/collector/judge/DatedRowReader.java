@@ -41,7 +41,12 @@ final class DatedRowReader {
    * @param mostWeight bounds the rows that {@link #read} returns, in all its calls together
    */
   DatedRowReader(
-      Replica replica, Index index, Viewpoint view, long after, Long2ObjectMap<Row> known, long mostWeight) {
+      Replica replica,
+      Index index,
+      Viewpoint view,
+      long after,
+      Long2ObjectMap<Row> known,
+      long mostWeight) {
     room = mostWeight;
     this.replica = replica;
     this.index = index;

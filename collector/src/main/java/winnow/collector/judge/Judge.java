@@ -65,6 +65,7 @@ public final class Judge {
   private final FailureLog failures;
   private final BatchSpan batchSpan;
   private final PassSize passSize;
+  private final SupportLog supports;
   private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
   private long largeSinceMs;
@@ -81,6 +82,7 @@ public final class Judge {
     failures = new FailureLog(replica, "judging");
     batchSpan = new BatchSpan(replica.partitions());
     passSize = new PassSize(replica, index.limits());
+    supports = new SupportLog(replica, copies, index.limits());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
   }
@@ -119,6 +121,10 @@ public final class Judge {
                 new Progress(commit.tid(), Math.max(0, commit.tops().next(0)), commit.progress()));
   }
 
+  public SupportLog supports() {
+    return supports;
+  }
+
   public OrdinaryCommits ordinaryCommits() {
     return ordinary;
   }
@@ -143,6 +149,7 @@ public final class Judge {
 
   private void catchUp() {
     if (!replica.leads() || index.marks().awaitsOldGarbage()) {
+      supports.refuse();
       return;
     }
     LedgerCalls.Newest newest = replica.cluster().askLedger(new LedgerCalls.GetNewest());
@@ -155,12 +162,22 @@ public final class Judge {
       awaitedSinceMs = beganMs;
       failures.clear();
     }
+    supports.resume(verdicts);
     try {
+      if (newest.rebuilding()) {
+        supports.refuse();
+      } else if (verdicts.last().through() >= newest.lastCommit()) {
+        supports.serve(verdicts);
+      }
       while (!newest.rebuilding()
           && replica.leads()
           && verdicts.last().through() < newest.lastCommit()) {
+        long after = verdicts.last().through();
         judgeNext(verdicts, newest.lastCommit());
         failures.clear();
+        if (verdicts.last().through() > after) {
+          supports.serve(verdicts);
+        }
       }
       if (largeSinceMs < beganMs) {
         lookahead.keptUp();
@@ -175,6 +192,7 @@ public final class Judge {
       index.alarm().raise("safety_alarms", Objects.requireNonNull(e.getMessage()));
     } finally {
       large = null;
+      supports.rest(verdicts);
     }
   }
 

@@ -42,7 +42,8 @@ final class JudgeCalls {
    */
   @RequestId(value = 0x71d4e9a03c86b25fL, cost = Cost.PACED)
   @Tag(1)
-  record GetEvents(int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostWeight)
+  record GetEvents(
+      int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostWeight)
       implements Question, Request<Events> {}
 
   /**

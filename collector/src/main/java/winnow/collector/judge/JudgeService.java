@@ -119,7 +119,8 @@ public final class JudgeService {
           !pages.isEmpty();
           pages = index.dates().next(pages.getLast(), through, most)) {
         for (Dates.Page page : pages) {
-          boolean isFull = !fits.test(page) || ids.size() >= most || passed >= mostPages || rowsRead >= mostRows;
+          boolean isFull =
+              !fits.test(page) || ids.size() >= most || passed >= mostPages || rowsRead >= mostRows;
           if (page.tid() != tid && isFull) {
             return reply(page.tid() - 1, 0);
           }
@@ -128,7 +129,8 @@ public final class JudgeService {
           readEarlier = page.tid() == tid ? readEarlier : rowsRead;
           tid = page.tid();
           note(page);
-          if (ids.size() - earlier > index.limits().probeRows() || rowsRead - readEarlier > Math.max(mostRows, index.limits().commitLooks())) {
+          if (ids.size() - earlier > index.limits().probeRows()
+              || rowsRead - readEarlier > Math.max(mostRows, index.limits().commitLooks())) {
             tids.size(earlier);
             ids.size(earlier);
             return reply(tid - 1, tid);
@@ -199,7 +201,9 @@ public final class JudgeService {
 
     /** With many partitions, each round that this saves would have asked most of them. */
     private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
-      var reader = new DatedRowReader(replica, index, request.view(), request.after(), read, request.mostWeight());
+      var reader =
+          new DatedRowReader(
+              replica, index, request.view(), request.after(), read, request.mostWeight());
       List<JudgeCalls.DatedRow> rows = reader.read(own);
       if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
         return rows;
@@ -223,7 +227,12 @@ public final class JudgeService {
     index.past().extendTo(request.view().lens().asOf());
     var reader =
         new DatedRowReader(
-            replica, index, request.view(), request.after(), Long2ObjectMaps.emptyMap(), request.mostWeight());
+            replica,
+            index,
+            request.view(),
+            request.after(),
+            Long2ObjectMaps.emptyMap(),
+            request.mostWeight());
     List<JudgeCalls.DatedRow> rows = reader.read(request.ids().without(request.extended()));
     rows.addAll(reader.below(request.chains(), rows));
     rows.addAll(reader.extended(request.extended(), request.mostChanges()));

@@ -2,8 +2,8 @@ package winnow.collector.judge;
 
 import winnow.collector.index.CollectorTuning;
 import winnow.model.codec.Codec;
-import winnow.runtime.Keys;
 import winnow.replica.Replica;
+import winnow.runtime.Keys;
 
 /**
  * How many rows a pass should hold. A judge that has died in a large pass does not try it again.

@@ -57,7 +57,12 @@ final class Verdicts {
     // Only the first that arrives counts.
     Records.submitAndApply(replica, verdict, repeater(LEDGER_PATIENCE_MS)::call);
     last = verdict.result();
-    if (marks.judged().name() != sent) {
+    requireLast();
+  }
+
+  /** Throws unless the last verdict that it has sent is the last that counts. */
+  void requireLast() {
+    if (marks.judged().name() != sent || last.name() != sent) {
       throw new Unavailable("another judge has given a verdict");
     }
   }

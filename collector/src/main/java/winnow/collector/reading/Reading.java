@@ -168,6 +168,34 @@ public final class Reading {
     return withKnownPast(id, tid);
   }
 
+  /**
+   * The object's references as the judge last left them, or null if it has no row. Unlike a lens,
+   * this moves on with each verdict.
+   */
+  public @Nullable PastLinks asJudged(long id) {
+    Row row = since(id, index.marks().judgedOrBase());
+    return row == null ? null : new PastLinks(index, row, index.marks().judgedOrBase(), false);
+  }
+
+  /** For a row of {@link #asJudged}. If it is wide, each page is read as of the verdict then. */
+  public void referentsAsJudged(Row row, LongConsumer visitor) {
+    if (row.referents().isWhole()) {
+      visitAll(row.referents().inline(), visitor);
+      return;
+    }
+    for (long from = 0; from >= 0; ) {
+      spend(paging.linkIds() / LINKS_AS_A_ROW);
+      readAhead(false, row.id(), from, paging.linkIds());
+      PastLinks judged = asJudged(row.id());
+      if (judged == null) {
+        return;
+      }
+      PastLinks.Page page = judged.page(false, from, paging.linkIds());
+      visitAll(page.ids(), visitor);
+      from = page.next();
+    }
+  }
+
   /** Throws {@link Unavailable} if the judge has passed the lens's commit. */
   public void requireDates() {
     if (view.judges() && index.marks().judged().through() > view.lens().asOf()) {

@@ -184,7 +184,7 @@ final class BuildOwnership {
 
   /**
    * In a fiber, once the copies are written: whether this owner is the first to say so. Only that
-   * one may run the {@link HintFlood}.
+   * one may run the {@link BuildFlood}.
    */
   boolean claimTheHints() {
 

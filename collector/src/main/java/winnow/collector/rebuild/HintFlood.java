@@ -1,198 +1,235 @@
 package winnow.collector.rebuild;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.rebuild.HintSetter.Task;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
-import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Unavailable;
 
 /**
- * Gives the objects of a new index their supports, so that losing any other referrer costs no walk.
+ * Finds a support for each object that has none, so that losing any other referrer costs no walk.
  *
- * <p>It goes down from the root a level at a time, and each object's support becomes the referrer
- * that reached it first. A parent outlives a passing link, so an object that refers back to some
- * other referrer is put off for as long as the flood keeps widening. The {@link HintSetter copies}
- * send the ids to each other; this only starts each level.
+ * <p>It goes down from the root a level at a time, and each such object's support becomes the
+ * referrer that reached it first. A parent outlives a passing link, so an object that refers back
+ * to some other referrer is put off for as long as the flood keeps widening. An object that has a
+ * support is entered only from there. The {@link HintWalker}s send the ids to each other; this only
+ * starts each level. Every method waits, and throws {@link Unavailable} if a walker is lost.
  *
- * <p>It may leave objects out, and ends if a walker fails, though not if one is slow. But it must
- * run only once for a build, since the supports of two floods could form a cycle.
+ * <p>{@link BuildFlood} and {@link SupportMender} see to it that the supports are stored.
  */
 final class HintFlood {
-  private static final Logger LOG = LoggerFactory.getLogger(HintFlood.class);
+  /** Each level waits for a call to every partition, and each of those calls is small. */
+  static final int SMALL_CALLS_AS_ONE = 8;
+
+  static final long PROBE_MS = 2_000;
 
   /** A level of fewer objects is not worth its round trips for long: it is part of a chain. */
   private static final int NARROW_IDS = 1_024;
 
-  private static final long PROBE_MS = 500;
+  /** Hears of each level before the next begins. It may wait. */
+  interface Levels {
+    /** {@code unwritten} has, by partition, how many supports its walker holds. */
+    void walked(SortedMap<Integer, Integer> unwritten, int nextLevel);
+  }
 
   private final Fanout fanout;
-  private final long marker;
   private final int narrowLevels;
-  private final Predicate<String> slow;
-
-  /** For each partition, its copies that are up. The first walks, and the others are told. */
-  private final List<List<String>> copies = new ArrayList<>();
-
   private final List<String> walkers = new ArrayList<>();
+  private final SortedMap<Integer, Long> memories = new TreeMap<>();
   private final SortedSet<Integer> reached = new TreeSet<>();
-  private final Int2LongMap memories = new Int2LongOpenHashMap();
 
   /** For each level, the partitions that have put objects off there. */
   private final NavigableMap<Integer, SortedSet<Integer>> putOff = new TreeMap<>();
 
   private long levelIds;
   private long steps;
-
-  HintFlood(Fanout fanout, long marker, CollectorTuning limits, Predicate<String> slow) {
-    this.slow = slow;
-    this.fanout = fanout;
-    this.marker = marker;
-    narrowLevels = limits.storage().hinting().narrowLevels();
-  }
+  private boolean leftOut;
 
   /**
-   * In a fiber.
+   * Chooses a walker for each partition: one that lacks supports, and then one that is not slow.
    *
-   * @param caughtUp whether a copy that does not serve by now is not worth waiting for
+   * @param lacks from {@link #canvass}
    */
-  void run(Topology topology, BooleanSupplier caughtUp) {
-    List<Integer> all = IntStream.range(0, topology.partitions()).boxed().toList();
-    attempt(
-        () -> {
-          chooseWalkers(topology);
-          fanout.forEach(all, partition -> enlist(partition, caughtUp));
-          fanout.forAllAtOnce(all, partition -> perform(Task.FIND_LEAVES, 0, 0, partition));
-          walkFromTheRoot();
-          fanout.forEach(
-              all,
-              partition ->
-                  copies.get(partition).forEach(copy -> awaitServing(copy, partition, caughtUp)));
+  HintFlood(
+      Fanout fanout,
+      CollectorTuning limits,
+      List<Map<String, Boolean>> lacks,
+      Predicate<String> slow) {
+    this.fanout = fanout;
+    narrowLevels = limits.storage().hinting().narrowLevels();
+    Multiset<String> chosen = HashMultiset.create();
+    for (Map<String, Boolean> copies : lacks) {
+      List<String> serving = new ArrayList<>(copies.keySet());
+      // Two nodes that cannot reach each other should not meet in every attempt.
+      Collections.shuffle(serving, fanout.loop().random());
+      String walker =
+          serving.stream()
+              .min(
+                  Comparator.comparing((String copy) -> !copies.getOrDefault(copy, false))
+                      .thenComparing(slow::test)
+                      .thenComparingInt(chosen::count))
+              .orElseThrow(
+                  () -> new Unavailable("no copy of partition " + walkers.size() + " serves"));
+      walkers.add(walker);
+      chosen.add(walker);
+    }
+  }
+
+  /** For each partition, the copies that serve at the position, and whether they lack supports. */
+  static List<Map<String, Boolean>> canvass(Fanout fanout, Topology topology, long position) {
+    SortedMap<Integer, Map<String, Boolean>> all = new TreeMap<>();
+    fanout.forEach(
+        IntStream.range(0, topology.partitions()).boxed().toList(),
+        partition -> {
+          var request = new HintCalls.GetLack(partition, position);
+          var answers = fanout.network().canvass(up(topology, partition), request, PROBE_MS);
+          all.put(partition, Maps.transformValues(answers, HintCalls.Lack::lacksSupports));
+        });
+    return List.copyOf(all.values());
+  }
+
+  static List<String> up(Topology topology, int partition) {
+    return topology.copies(Role.COLLECTOR, partition).stream()
+        .filter(Topology.Node::up)
+        .map(node -> node.member().address())
+        .toList();
+  }
+
+  String walker(int partition) {
+    return walkers.get(partition);
+  }
+
+  /** By partition, the names of the memories of the walkers that have been enlisted. */
+  SortedMap<Integer, Long> memories() {
+    return memories;
+  }
+
+  /** Whether a level was too wide or a chain too long for it. That would happen again. */
+  boolean hasLeftOut() {
+    return leftOut;
+  }
+
+  /** Returns the number of levels. The marker is as in {@link HintCalls.Enlist}. */
+  int walk(long marker, Levels levels) {
+    long name = fanout.loop().random().nextLong();
+    List<Integer> all = IntStream.range(0, walkers.size()).boxed().toList();
+    fanout.forEach(
+        all,
+        partition -> {
+          var request = new HintCalls.Enlist(partition, name, marker, walkers);
+          memories.put(partition, fanout.ask(walker(partition), request).memory());
         });
     fanout.forAllAtOnce(
-        List.copyOf(memories.keySet()),
-        partition -> attempt(() -> perform(Task.WRITE_SUPPORTS, 0, 0, partition)));
-    LOG.info("the supports of the new index are written");
-  }
-
-  private static void attempt(Runnable work) {
-    try {
-      work.run();
-    } catch (Unavailable e) {
-      LOG.warn("some hints of the new index are left for sweeps to repair: {}", e.getMessage());
-    }
-  }
-
-  private void enlist(int partition, BooleanSupplier caughtUp) {
-    String walker = walkers.get(partition);
-    awaitServing(walker, partition, caughtUp);
-    memories.put(partition, fanout.ask(walker, new HintSetter.Enlist(partition, walkers)).memory());
-  }
-
-  private void walkFromTheRoot() {
-    long beganMs = fanout.loop().millis();
+        all, partition -> perform(HintCalls.Task.FIND_LEAVES, 0, 0, partition, 0, List.of()));
     int top = Ids.partition(Ids.ROOT, walkers.size());
     long[] root = {Ids.ROOT};
-    fanout.ask(walkers.get(top), new HintSetter.Reach(top, marker, 0, root, root));
+    fanout.ask(walker(top), new HintCalls.Reach(top, name, 0, root, root));
     reached.add(top);
     int level = 0;
-    for (int narrow = 0; !(reached.isEmpty() && putOff.isEmpty()) && narrow < narrowLevels; ) {
-      walkLevel(level++);
+    for (int narrow = 0; !isDone() && narrow < narrowLevels; ) {
+      walkLevel(level++, levels);
       narrow += levelIds < NARROW_IDS ? 1 : 0;
     }
-    LOG.info(
-        "the flood of supports took {} ms for {} levels", fanout.loop().millis() - beganMs, level);
+    leftOut |= !isDone();
+    return level;
   }
 
-  private void chooseWalkers(Topology topology) {
-    for (int partition = 0; partition < topology.partitions(); partition++) {
-      List<String> up = new ArrayList<>();
-      topology.copies(Role.COLLECTOR, partition).stream()
-          .filter(Topology.Node::up)
-          .forEach(node -> up.add(node.member().address()));
-      if (up.isEmpty()) {
-        throw new Unavailable("no copy of partition " + partition + " is up");
-      }
-      up.sort(
-          Comparator.comparing(slow::test)
-              .thenComparingInt(it -> Collections.frequency(walkers, it)));
-      copies.add(up);
-      walkers.add(up.getFirst());
-    }
+  /** In a mend, once the log has the supports of these partitions' last step by this position. */
+  void walkTheLogged(List<Integer> partitions, int nextLevel, long position) {
+    fanout.forAllAtOnce(
+        partitions,
+        it -> note(perform(HintCalls.Task.WALK_THE_LOGGED, 0, nextLevel, it, position, List.of())));
   }
 
-  private void awaitServing(String copy, int partition, BooleanSupplier caughtUp) {
-    while (!caughtUp.getAsBoolean() && !serves(copy, partition)) {
-      fanout.loop().sleep(PROBE_MS);
-    }
+  /** In a build. */
+  void write(int partition, Topology topology, boolean isLast) {
+    List<String> siblings = new ArrayList<>(up(topology, partition));
+    siblings.remove(walker(partition));
+    var task = isLast ? HintCalls.Task.WRITE_THE_LAST : HintCalls.Task.WRITE_SUPPORTS;
+    perform(task, 0, 0, partition, 0, siblings);
   }
 
-  private boolean serves(String copy, int partition) {
-    try {
-      fanout.network().call(copy, new RoutingCalls.Probe(partition), PROBE_MS).await();
-      return true;
-    } catch (Unavailable e) {
-      return false;
-    }
+  /** Has the walkers forget it, and does not wait. */
+  void end(boolean isFinal) {
+    memories.forEach(
+        (partition, memory) ->
+            fanout
+                .network()
+                .call(walker(partition), new HintCalls.End(partition, memory, isFinal), PROBE_MS));
+  }
+
+  private boolean isDone() {
+    return reached.isEmpty() && putOff.isEmpty();
   }
 
   /** Siblings refer to each other too, so what was put off may not wait for a flood along them. */
-  private void walkLevel(int level) {
+  private void walkLevel(int level, Levels levels) {
     List<Integer> partitions = List.copyOf(reached);
     long idsBefore = levelIds;
     reached.clear();
     levelIds = 0;
-    fanout.forAllAtOnce(partitions, partition -> walk(level, level + 1, partition));
+    walkAll(partitions, level, level + 1, levels);
     if (levelIds <= idsBefore && !putOff.isEmpty()) {
       var oldest = putOff.pollFirstEntry();
-      fanout.forAllAtOnce(
-          List.copyOf(oldest.getValue()),
-          partition -> walk(~oldest.getKey(), level + 1, partition));
+      walkAll(List.copyOf(oldest.getValue()), ~oldest.getKey(), level + 1, levels);
     }
   }
 
-  private HintSetter.Stepped perform(Task task, int level, int nextLevel, int partition) {
-    List<String> own = copies.get(partition);
+  private void walkAll(List<Integer> partitions, int level, int nextLevel, Levels levels) {
+    SortedMap<Integer, Integer> unwritten = new TreeMap<>();
+    fanout.forAllAtOnce(
+        partitions,
+        partition -> {
+          HintCalls.Stepped reply =
+              perform(HintCalls.Task.WALK_A_LEVEL, level, nextLevel, partition, 0, List.of());
+          note(reply);
+          if (level >= 0 && reply.putOff()) {
+            putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
+          }
+          if (reply.unwritten() > 0) {
+            unwritten.put(partition, reply.unwritten());
+          }
+        });
+    levels.walked(unwritten, nextLevel);
+  }
+
+  private void note(HintCalls.Stepped reply) {
+    levelIds += reply.ids();
+    leftOut |= reply.leftOut();
+    Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
+  }
+
+  private HintCalls.Stepped perform(
+      HintCalls.Task task,
+      int level,
+      int nextLevel,
+      int partition,
+      long position,
+      List<String> siblings) {
+    long memory = Objects.requireNonNull(memories.get(partition));
     var step =
-        new HintSetter.Step(
-            partition,
-            marker,
-            memories.get(partition),
-            ++steps,
-            task,
-            level,
-            nextLevel,
-            own.subList(1, own.size()));
-    List<HintSetter.Stepped> result = List.of();
+        new HintCalls.Step(partition, memory, ++steps, position, task, level, nextLevel, siblings);
+    List<HintCalls.Stepped> result = List.of();
     while (result.isEmpty()) {
-      result = fanout.ask(own.getFirst(), step).result();
+      result = fanout.ask(walker(partition), step).result();
     }
     return result.getFirst();
-  }
-
-  private void walk(int level, int nextLevel, int partition) {
-    HintSetter.Stepped reply = perform(Task.WALK_A_LEVEL, level, nextLevel, partition);
-    levelIds += reply.ids();
-    if (level >= 0 && reply.putOff()) {
-      putOff.computeIfAbsent(level, _ -> new TreeSet<>()).add(partition);
-    }
-    Arrays.stream(reply.reachedPartitions()).forEach(other -> reached.add((int) other));
   }
 }

@@ -67,7 +67,7 @@ public final class IndexRebuild {
   private final Network network;
   private final Cluster cluster;
   private final Fanout fanout;
-  private final HintFlood hints;
+  private final BuildFlood hints;
   private final SlowReceivers slow;
   private final ReceiverLists receiverLists;
   private final WindowTable table;
@@ -126,10 +126,7 @@ public final class IndexRebuild {
     marker = from.marker();
     takeovers = from.takeovers();
     slow = new SlowReceivers(network, cluster);
-    // A node that was silent while the copies were written may be back by the time of the flood.
-    hints =
-        new HintFlood(
-            new Fanout(loop, network, fanout.callsAtOnce()), marker, limits, slow::isSlow);
+    hints = new BuildFlood(fanout, cluster, marker, limits, slow::isSlow);
     table =
         new WindowTable(
             place,
@@ -276,16 +273,10 @@ public final class IndexRebuild {
         hinted);
   }
 
+  /** Beside supports that are kept, or that another owner may have written, only a mend is safe. */
   private boolean setHints(BooleanSupplier caughtUp) {
-    boolean claimed = claimTheHints();
-    if (build.isPartial()) {
-      return true; // Supports from a flood could form a cycle with those that are kept.
-    }
-    if (claimed) {
-      hints.run(cluster.topology(), caughtUp);
-    } else {
-      LOG.warn(
-          "the hints of the new index are left for sweeps to repair, since a collector failed");
+    if (claimTheHints() && !build.isPartial()) {
+      hints.run(List.copyOf(receivers), caughtUp);
     }
     return true;
   }

@@ -13,7 +13,7 @@ import winnow.collector.rebuild.GraphSender.Receiver;
  * @param next for each store partition, where its next slice begins; then the TID at which the
  *     window's next slice does; and last, that of the next batch of lost marks
  * @param sums for each index partition, the sum over all that the stores have sent it
- * @param hinted whether the {@link HintFlood} may have begun
+ * @param hinted whether the {@link BuildFlood} may have begun
  */
 record Progress(
     long marker,

@@ -9,9 +9,12 @@
  * lack of room. A second collector takes over if the coordinator's reports stop, and {@link
  * BuildOwnership} says who may end a build.
  *
- * <p>A partial build makes only some partitions, beside the rest of the index. It has no flood. The
- * other partitions only forget their ranks. All are built after all if a commit has left its window
- * unjudged, or if the first attempt fails.
+ * <p>Each copy makes sure that it has its supports ({@link SupportCensus}). If it missed that walk,
+ * the {@link SupportMender} gives them to it once the index is in use.
+ *
+ * <p>A partial build makes only some partitions, beside the rest of the index, and is mended so.
+ * The other partitions only forget their ranks. All are built after all if a commit has left its
+ * window unjudged, or if the first attempt fails.
  *
  * <p>A collector that stops answering, or whose machine is slow, drops out and later copies a peer.
  * A build begins again when its work is lost: some partition has no new copy left, none of its

@@ -53,7 +53,9 @@ final class IndexProgress {
       rebuild = rebuild.withNoOldGarbage();
     }
     boolean advances = verdict.result().through() > judged.through();
-    if (clusterVersion >= 6 && (advances || !verdict.lines().isEmpty())) {
+    // Supports that mend the index belong to no attempt, and hold as of the last judged commit.
+    boolean mends = clusterVersion >= 7 && verdict.attempt() == 0;
+    if (clusterVersion >= 6 && (advances || (!verdict.lines().isEmpty() && !mends))) {
       standing = standing.withRanksJudged(advances);
     }
     judged = verdict.result();

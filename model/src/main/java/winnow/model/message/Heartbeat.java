@@ -85,6 +85,9 @@ public record Heartbeat(
    */
   public static final String MARKS_WITHOUT_MEMORY = "marks_without_memory";
 
+  /** The counter of a collector's copies of a built index that may still lack supports. */
+  public static final String COPIES_WITHOUT_SUPPORTS = "index_copies_without_supports";
+
   /**
    * The leader's counter of the ledger member that gave up the lead to it, and has proved to be the
    * slow one: its position in the list of members, counted from 1.

@@ -24,6 +24,7 @@ final class ToldMutants {
   private static final String PLANNER = "store/freeing/FreeingPlanner";
   private static final String REFILL = "replica/partition/RebuildSession";
   private static final String SLOW_COLLECTOR = "load.SlowCollectorStoriesTest";
+  private static final String SUPPORTS = "index.SupportStoriesTest";
   private static final String REBUILD = "index.RebuildStoriesTest";
   private static final String REPLAY = "index.WindowReplayStoriesTest";
   private static final String WRONG_INDEX = "index.WrongIndexStoriesTest";
@@ -195,7 +196,7 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "build_put_off",
-                  never("collector/rebuild/HintSetter", "mayHaveBetter(row, parent)")),
+                  never("collector/rebuild/HintWalker", "mayHaveBetter(row, parent)")),
               RANK_STORIES,
               "aBuiltIndexQueuesNoSurvivorThatKeepsItsParent",
               "given a support"),
@@ -204,10 +205,32 @@ final class ToldMutants {
                   "build_hints",
                   drop(
                       "collector/rebuild/IndexRebuild",
-                      "hints.run(cluster.topology(), caughtUp);")),
+                      "hints.run(List.copyOf(receivers), caughtUp);"),
+                  swap("collector/rebuild/SupportCensus", "index.marks().builtAt() == 0", "true")),
               REBUILD,
               "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
               "given a support"),
+          new Told(
+              new Mutant(
+                  "supports_mended",
+                  swap("collector/rebuild/SupportCensus", "index.marks().builtAt() == 0", "true")),
+              SUPPORTS,
+              "aPartialBuildLeavesThem",
+              "given a support"),
+          new Told(
+              new Mutant(
+                  "mend_parent_refers",
+                  swap("collector/rebuild/HintWalker", "judged.hadReferrer(parent)", "true")),
+              SUPPORTS,
+              "aParentThatDropsItBeforeItsLineIsLoggedIsNoSupport",
+              "UNCLEAN_AUDIT"),
+          new Told(
+              new Mutant(
+                  "mend_parent_lives",
+                  never("collector/judge/SupportLog", "fallen.contains(line.support())")),
+              SUPPORTS,
+              "norIsOneThatIsDetachedMeanwhile",
+              "UNCLEAN_AUDIT"),
           new Told(
               new Mutant(
                   "replay_saves",
@@ -230,9 +253,12 @@ final class ToldMutants {
           new Told(
               new Mutant(
                   "flood_as_of_base",
-                  swap("collector/rebuild/HintSetter", "index.marks().base()", "marker")),
+                  swap(
+                      "collector/index/Marks",
+                      "awaitsOldGarbage() ? base :",
+                      "awaitsOldGarbage() ? builtAt :")),
               REPLAY,
-              "aMoveInsideTheWindowIsJudgedFromTheSupportsBeforeIt",
+              "soIsOneThatEntersAtAnObjectWithSeveralReferrers",
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
@@ -295,7 +321,7 @@ final class ToldMutants {
               new Mutant(
                   "flood_leaves",
                   swap(
-                      "collector/rebuild/HintSetter",
+                      "collector/rebuild/HintWalker",
                       "row != null && isSupportedLeaf(row)",
                       "false")),
               "index.LargeBuildStoriesTest",

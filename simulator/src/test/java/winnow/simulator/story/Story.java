@@ -263,6 +263,12 @@ public final class Story {
     rest.check();
   }
 
+  /** Lets the judge see every commit so far while the wires' faults last, and then ends those. */
+  public void healOnceJudged() {
+    world.runUntil(() -> oracle.verdicts().judged().through() >= oracle.lastCommit());
+    world.wires().heal();
+  }
+
   /** The collector that judges. */
   public Node judge() {
     Topology topology = oracle.topology().orElseThrow();

@@ -58,6 +58,10 @@ public record PastLinks(Index index, Row present, long tid, boolean pinned) {
     return new Page(pinned && ofReferrers && from == 0 ? withRoot(ids) : ids, other.next());
   }
 
+  public boolean hadReferrer(long id) {
+    return has(page(true, id, 1).ids(), id);
+  }
+
   /** A row that is wide now, or has very many changes, counts as wide and lists nothing inline. */
   private Links past(boolean ofReferrers, Links now) {
     if (present.used() <= tid) {

@@ -57,8 +57,8 @@ public final class LostIndexWatch {
   }
 
   /**
-   * Asks for these partitions alone, unless they are over a quarter of all. A partial build finds
-   * few supports, which makes later walks through its partitions longer.
+   * Asks for these partitions alone, unless they are over a quarter of all. A partial build gets
+   * its supports through the log, which is slower.
    */
   public static LedgerRecord.WantRebuild wish(Topology topology, String reason, IdSet partitions) {
     int most = Math.min(Math.ceilDiv(topology.partitions(), 4), topology.partitions() - 1);

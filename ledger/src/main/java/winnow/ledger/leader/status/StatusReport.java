@@ -284,6 +284,11 @@ public final class StatusReport {
     }
     if (state.rebuild().wanted() && !isStandby) {
       blockers.add("the index is being built from the stores, because " + state.rebuild().reason());
+    } else if (!isStandby && olderCollectors().findAny().isEmpty()) {
+      // Only a judge of this release can mend them, and an upgrade waits for health.
+      note(
+          "detaches may be judged slowly until these collectors have checked and completed their index",
+          nodesWith(Heartbeat.COPIES_WITHOUT_SUPPORTS, 1));
     }
     WrongIndexWatch.objectionToResuming(state).ifPresent(blockers::add);
     List<Heartbeat> up = roster.up();

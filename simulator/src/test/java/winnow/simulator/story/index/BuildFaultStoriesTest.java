@@ -49,7 +49,7 @@ class BuildFaultStoriesTest {
     BEGINNING("RefillCalls$Begin"),
     SENDING("RefillCalls$Add"),
     FINISHING("RefillCalls$Finish"),
-    AUDITING("HintSetter$Enlist");
+    AUDITING("HintCalls$Enlist");
 
     private final String request;
 

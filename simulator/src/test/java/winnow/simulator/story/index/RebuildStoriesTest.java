@@ -228,7 +228,7 @@ class RebuildStoriesTest {
   }
 
   private static void noteHinter(Wires.Message message, List<String> hinters) {
-    if (message.reply() == null && RequestNames.is("HintSetter$Enlist", message.request())) {
+    if (message.reply() == null && RequestNames.is("HintCalls$Enlist", message.request())) {
       hinters.add(message.from());
     }
   }

@@ -21,7 +21,7 @@ import winnow.world.Wires;
 /** What a build's coordinator holds may grow with the partitions, but not with their square. */
 class WideBuildStoriesTest {
   private static final List<String> TO_EVERY_PARTITION =
-      List.of("GraphSender$Send", "GraphSender$Brief", "HintSetter$Step");
+      List.of("GraphSender$Send", "GraphSender$Brief", "HintCalls$Step");
 
   @Test
   void fourTimesThePartitionsPutNoMoreThanSixTimesTheBytesInFlight() {

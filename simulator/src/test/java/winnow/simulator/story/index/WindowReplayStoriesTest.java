@@ -228,14 +228,23 @@ class WindowReplayStoriesTest {
   /** The flood runs after the move, and must still give the document its earlier parent. */
   @Test
   void aMoveInsideTheWindowIsJudgedFromTheSupportsBeforeIt() {
-    long[] ring = story.newIds(2);
+    assertAMoveIsJudgedFromTheSupportsBeforeIt(story.newIds(2));
+  }
+
+  /** A sole referrer is a support already, which the flood leaves as it is. */
+  @Test
+  void soIsOneThatEntersAtAnObjectWithSeveralReferrers() {
+    assertAMoveIsJudgedFromTheSupportsBeforeIt(story.newIds(3));
+  }
+
+  private void assertAMoveIsJudgedFromTheSupportsBeforeIt(long[] ring) {
     story.commit(
-        draft ->
-            draft
-                .create(ring)
-                .link(folder[1], ring[0])
-                .link(ring[0], ring[1])
-                .link(ring[1], ring[0]));
+        draft -> {
+          draft.create(ring).link(folder[1], ring[0]);
+          for (int i = 1; i < ring.length; i++) {
+            draft.link(ring[i - 1], ring[i]).link(ring[i], ring[i - 1]);
+          }
+        });
     story.runUntilFloorPasses(story.oracle.lastCommit());
     long cut = story.unlink(folder[1], ring[0]);
     story.world.runFor(GRACE_MS / 2);

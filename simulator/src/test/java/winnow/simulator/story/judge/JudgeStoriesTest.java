@@ -500,6 +500,7 @@ class JudgeStoriesTest extends SweepLimitStories {
 
     story.unlink(ROOT, folder[0]);
 
+    story.healOnceJudged();
     story.settle();
   }
 

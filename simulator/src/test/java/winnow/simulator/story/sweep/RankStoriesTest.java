@@ -96,9 +96,10 @@ class RankStoriesTest {
     story.commit(draft -> draft.create(ring).link(folder, ring[0]).link(folder, ring[1]));
     story.commit(draft -> draft.link(ring[0], ring[1]).link(ring[1], ring[0]));
     story.world.wires().drop(message -> RequestNames.is("Enlist", message.request()));
-    rebuild(() -> {});
+    build(() -> {});
 
     story.unlink(ROOT, folder);
+    story.healOnceJudged();
     story.settle();
 
     assertThat(story.present(folder, ring[0], ring[1])).isEmpty();
@@ -125,11 +126,12 @@ class RankStoriesTest {
     long[] living = story.treeWithParentPointers(200, 3);
     long[] doomed = story.treeWithParentPointers(5, 3);
     story.commit(draft -> Arrays.stream(living).skip(100).forEach(id -> draft.link(doomed[1], id)));
-    rebuild(() -> {});
+    build(() -> {});
 
     List<Lowered> lines = story.watchVerdictLines();
 
     story.unlink(ROOT, doomed[0]);
+    story.healOnceJudged();
     story.settle();
 
     assertThat(story.counted("survivors_released")).isGreaterThanOrEqualTo(100);
@@ -322,11 +324,15 @@ class RankStoriesTest {
 
   /** What is older than the floor is not replayed, and so gets its supports from the build. */
   private void rebuild(Runnable afterTheMarker) {
+    build(afterTheMarker);
+    story.settle();
+  }
+
+  private void build(Runnable afterTheMarker) {
     story.runUntilFloorPasses(story.oracle.lastCommit());
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof Notice.Rebuild);
     afterTheMarker.run();
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
-    story.settle();
   }
 }
