@@ -1,6 +1,6 @@
 # A build sets hints from the root down
 
-The flood has since come to set [supports](ranks.md), and its preference for parents has changed.
+The flood has since come to set [supports](ranks.md), and its preference for parents has changed. It was wrong that it needs no recovery: [supports are now mended](mending-supports.md).
 
 **Problem.** A build took each object's lowest referrer as its hint, because ids rise with time. In an aged graph with parent pointers the lowest
 referrer of an inner object is a child eight times in nine. A burst of 2M among 8M then read 18.7 rows for each dead object, and the collectors went on
