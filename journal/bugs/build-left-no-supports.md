@@ -15,5 +15,7 @@ There was no flood either after a partial build, or after a deputy had taken ove
 **Cost.** After an upgrade, each copy of an index that was ever built reads its rows once, and the cluster is not healthy meanwhile. If supports are missing, that lasts until they are mended.
 Until the upgrade is finalized, a partial build that directly follows a mend, with no commit in between, builds all partitions.
 
+The flood's calls changed, and now count as calls among collectors, so their lines left the released forms. A build that runs while collectors have two releases gets no flood, and is mended afterwards.
+
 **Tests.** `SupportStoriesTest` lets each collector alone judge a commit that needs every support, after a collector was away in the flood, after a partial build, and after a build with no flood.
 The mutant `supports_mended` takes the mend out, and fails it. `mend_parent_refers` and `mend_parent_lives` show its two checks.

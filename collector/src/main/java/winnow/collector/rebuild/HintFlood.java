@@ -1,5 +1,6 @@
 package winnow.collector.rebuild;
 
+import winnow.collector.rebuild.hints.HintCalls;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;

@@ -1,5 +1,6 @@
 package winnow.collector.rebuild;
 
+import winnow.collector.rebuild.hints.HintCalls;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;

@@ -1,5 +1,6 @@
 package winnow.collector.rebuild;
 
+import winnow.collector.rebuild.hints.HintCalls;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

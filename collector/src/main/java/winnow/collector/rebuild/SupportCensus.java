@@ -1,5 +1,6 @@
 package winnow.collector.rebuild;
 
+import winnow.collector.rebuild.hints.HintCalls;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;

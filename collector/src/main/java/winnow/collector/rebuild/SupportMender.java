@@ -1,5 +1,6 @@
 package winnow.collector.rebuild;
 
+import winnow.collector.rebuild.hints.HintCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,4 +1,4 @@
-package winnow.collector.rebuild;
+package winnow.collector.rebuild.hints;
 
 import java.util.List;
 import winnow.collector.reading.Viewpoint;
@@ -8,19 +8,19 @@ import winnow.model.message.Request;
 import winnow.model.message.RequestId;
 import winnow.replica.RefillCalls;
 
-/** The calls of a {@link HintFlood}. */
-final class HintCalls {
+/** The calls of a flood of supports. */
+public final class HintCalls {
   private HintCalls() {}
 
   /** A copy that lacks supports tells the judge so, again and again until it has them. */
   @RequestId(value = 0x46affe33b44599c3L, cost = Cost.PACED)
-  record WantSupports(int partition) implements Request<Request.Done> {}
+  public record WantSupports(int partition) implements Request<Request.Done> {}
 
   /** Only a copy that serves at this position answers. */
   @RequestId(value = 0xbd1b2111482c1cfeL, cost = Cost.PACED)
-  record GetLack(int partition, long position) implements Request<Lack> {}
+  public record GetLack(int partition, long position) implements Request<Lack> {}
 
-  record Lack(boolean lacksSupports) {}
+  public record Lack(boolean lacksSupports) {}
 
   /**
    * Has a copy forget any other flood and walk this one.
@@ -29,18 +29,18 @@ final class HintCalls {
    * @param walkers for each partition, the copy that walks it
    */
   @RequestId(value = 0x2ed473dd2222bedbL, cost = Cost.PACED)
-  record Enlist(int partition, long flood, long marker, List<String> walkers)
+  public record Enlist(int partition, long flood, long marker, List<String> walkers)
       implements Request<Enlisted> {}
 
   /** The name of the walker's memory. One that forgot what it visited could close a cycle. */
-  record Enlisted(long memory) {}
+  public record Enlisted(long memory) {}
 
   /** Each id was reached from the parent beside it, and belongs to this level. */
   @RequestId(value = 0xa339bf2f09c14596L, cost = Cost.PACED)
-  record Reach(int partition, long flood, int level, long[] ids, long[] parents)
+  public record Reach(int partition, long flood, int level, long[] ids, long[] parents)
       implements Request<Request.Done> {}
 
-  enum Task {
+  public enum Task {
     FIND_LEAVES,
     WALK_A_LEVEL,
     /** In a mend: goes on below the objects of the last level whose supports have been logged. */
@@ -61,7 +61,7 @@ final class HintCalls {
    * @param siblings this partition's other copies
    */
   @RequestId(value = 0xe50d80ab90146621L, cost = Cost.PACED)
-  record Step(
+  public record Step(
       int partition,
       long memory,
       long number,
@@ -72,7 +72,7 @@ final class HintCalls {
       List<String> siblings)
       implements Request<Stepping> {}
 
-  record Stepping(List<Stepped> result) {}
+  public record Stepping(List<Stepped> result) {}
 
   /**
    * What a step has done.
@@ -80,7 +80,7 @@ final class HintCalls {
    * @param unwritten how many supports the walker now holds
    * @param leftOut whether it has ever had no room for a part of a level
    */
-  record Stepped(
+  public record Stepped(
       long ids, long[] reachedPartitions, boolean putOff, int unwritten, boolean leftOut) {}
 
   /**
@@ -89,16 +89,16 @@ final class HintCalls {
    * @param number counts its batches from 1
    */
   @RequestId(value = 0x6379c92adc4d70a6L, cost = Cost.PACED)
-  record SetHints(
+  public record SetHints(
       int partition, long marker, long number, long[] ids, long[] parents, boolean isLast)
       implements Request<RefillCalls.Progress> {}
 
   /** Asks the walker of a mend for so many of its supports, if they hold as of the view's lens. */
   @RequestId(value = 0x96c6fa390ca1f388L, cost = Cost.PACED)
-  record GetLines(int partition, long memory, Viewpoint view, int from, int count)
+  public record GetLines(int partition, long memory, Viewpoint view, int from, int count)
       implements Request<Lines> {}
 
-  record Lines(List<Lowered> lines) {}
+  public record Lines(List<Lowered> lines) {}
 
   /**
    * Has a walker forget the flood.
@@ -106,5 +106,5 @@ final class HintCalls {
    * @param isFinal whether another flood could give it no more supports
    */
   @RequestId(value = 0x6f3dbea7e08690e2L, cost = Cost.PACED)
-  record End(int partition, long memory, boolean isFinal) implements Request<Request.Done> {}
+  public record End(int partition, long memory, boolean isFinal) implements Request<Request.Done> {}
 }
