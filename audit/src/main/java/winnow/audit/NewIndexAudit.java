@@ -66,6 +66,11 @@ final class NewIndexAudit implements BuildAudit {
   }
 
   @Override
+  public boolean hasLostItsCheckpoints() {
+    return search.succeeded() && search.await().isEmpty();
+  }
+
+  @Override
   public Result check() {
     FoundGarbage garbage = search.await().orElse(null);
     if (garbage == null) {

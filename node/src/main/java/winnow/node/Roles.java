@@ -110,6 +110,7 @@ public final class Roles {
               network,
               cluster,
               host.disk(),
+              host.counters(),
               peers.self(),
               limits,
               (build, takeovers, wanted) ->

@@ -21,6 +21,9 @@ import winnow.runtime.Keys;
  * In a partial build, batches of marks follow them.
  */
 public final class WindowReplay {
+  /** The counter of the commits that the node has replayed. */
+  public static final String SHARES_REPLAYED = "index_shares_replayed";
+
   private static final char KIND = 'p';
 
   /** In place of a TID. The shares of judged commits wait there, to tell their marks' tops. */
@@ -69,7 +72,7 @@ public final class WindowReplay {
       for (Step step : steps) {
         replay.apply(index, step);
         replica.rows().delete(Keys.of(KIND, step.tid()));
-        replica.counters().get("index_shares_replayed").increment();
+        replica.counters().get(SHARES_REPLAYED).increment();
       }
     }
     replay.forgetJudgedShares();

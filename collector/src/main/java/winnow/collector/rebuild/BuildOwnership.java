@@ -13,6 +13,7 @@ import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
+import winnow.runtime.Promise;
 import winnow.runtime.Retries;
 import winnow.runtime.Unavailable;
 
@@ -126,8 +127,21 @@ final class BuildOwnership {
   void require() {
     if (!isOwned()) {
       throw new Unavailable(
-          state == State.MOVED ? "another collector has taken it over" : "it is not wanted");
+          switch (state) {
+            case MOVED -> "another collector has taken it over";
+            case LOST -> "the stores have lost its checkpoints";
+            default -> "it is not wanted";
+          });
     }
+  }
+
+  /** In a fiber: makes a call that may take minutes, and stops waiting for it if the turn ends. */
+  <T> T await(Supplier<T> call) {
+    Promise<T> reply = loop.fork(call);
+    while (!reply.doneWithin(RETRY_MS)) {
+      require();
+    }
+    return reply.await();
   }
 
   /** In a fiber: learns whether the turn has ended. */

@@ -1,6 +1,5 @@
 package winnow.collector.rebuild;
 
-import winnow.collector.rebuild.hints.HintCalls;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -19,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;

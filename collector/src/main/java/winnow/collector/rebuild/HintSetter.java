@@ -1,12 +1,12 @@
 package winnow.collector.rebuild;
 
-import winnow.collector.rebuild.hints.HintCalls;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Index;
 import winnow.collector.index.Row;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.model.message.Request;
 import winnow.replica.RefillCalls;
 import winnow.replica.Replica;

@@ -1,6 +1,5 @@
 package winnow.collector.rebuild;
 
-import winnow.collector.rebuild.hints.HintCalls;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,6 +20,7 @@ import winnow.collector.index.past.PastLinks;
 import winnow.collector.index.sort.PairSort;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;

@@ -26,6 +26,7 @@ import winnow.replica.RefillCalls;
 import winnow.replica.Slices;
 import winnow.replica.rebuild.BuildAudit;
 import winnow.replica.rebuild.BuildAudit.Result;
+import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -95,10 +96,12 @@ public final class IndexRebuild {
       Network network,
       Cluster cluster,
       Disk disk,
+      Counters counters,
       Member self,
       CollectorTuning limits,
       BuildAudit.Starter audit) {
     RebuildScheduler turn = new RebuildScheduler(loop, network, cluster, self);
+    CatchUpWatch.serve(network, counters);
     RoomWait room = new RoomWait(loop, network, cluster);
     var place = new WindowTable.Place(loop, disk);
     loop.repeat(
@@ -133,7 +136,7 @@ public final class IndexRebuild {
             DISK_PATIENCE_MS * takeovers,
             () -> ownership.handOver(this::progress),
             this::leaveForRoom);
-    window = new WindowSender(fanout, cluster, table, build, limits);
+    window = new WindowSender(fanout, cluster, ownership, table, build, limits);
     begun = !from.receivers().isEmpty();
     receivers = new ArrayList<>(from.receivers());
     receiverLists = new ReceiverLists(cluster, receivers, fanout.callsAtOnce());
@@ -184,6 +187,7 @@ public final class IndexRebuild {
         throw new Unavailable("the other partitions can no longer be kept");
       }
       BuildAudit audit = auditor.start(build, takeovers, () -> !released && ownership.isOwned());
+      loop.spawn(() -> whileOwned(() -> endIfLost(audit)));
       write(topology, audit);
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Result> audited = loop.fork(() -> check(audit));
@@ -211,6 +215,13 @@ public final class IndexRebuild {
     }
   }
 
+  /** The stores would refuse each slice for minutes before that showed. */
+  private void endIfLost(BuildAudit audit) {
+    if (!written && audit.hasLostItsCheckpoints() && ownership.confirm()) {
+      ownership.end(State.LOST);
+    }
+  }
+
   private Result check(BuildAudit audit) {
     Promise<Result> audited = loop.fork(() -> insist(audit::check));
     fanout.forAllAtOnce(
@@ -222,7 +233,12 @@ public final class IndexRebuild {
   private void releaseLostDead(int partition) {
     for (long from = 0; from != Slices.END; ) {
       var request = new LostReleases.Release(partition, marker, build.only(), from);
-      from = insist(() -> cluster.askCopy(Role.COLLECTOR, request, SLICE_TIMEOUT_MS)).next();
+      from =
+          insist(
+                  () ->
+                      ownership.await(
+                          () -> cluster.askCopy(Role.COLLECTOR, request, SLICE_TIMEOUT_MS)))
+              .next();
     }
   }
 
@@ -326,7 +342,7 @@ public final class IndexRebuild {
   }
 
   private boolean sendGraph(int partition) {
-    SourceCopy source = new SourceCopy(fanout, cluster, partition);
+    SourceCopy source = new SourceCopy(fanout, cluster, ownership, partition);
     while (next[partition] != Slices.END && isSending()) {
       GraphSender.Sent sent = source.ask(receiverLists.request(partition, build, next[partition]));
       if (sent.needsBriefing()) {
@@ -386,18 +402,22 @@ public final class IndexRebuild {
   }
 
   /**
-   * The new copies must first replay the window, for which they get its length, and catch up. Only
-   * the time spent failing counts, since a try takes longer the larger the database is.
+   * It gives up only after a stretch of failures in which no new copy has come nearer to serving.
+   * Only the time spent failing counts, since a try takes longer the larger the database is.
    */
   private <T> T insist(Supplier<T> step) {
-    long patienceMs = AUDIT_PATIENCE_MS + (marker - build.base()) / 1_000;
-    while (true) {
+    CatchUpWatch copies = new CatchUpWatch(fanout, cluster, built());
+    long patienceMs = AUDIT_PATIENCE_MS;
+    for (boolean isFirst = true; ; isFirst = false) {
       long beganMs = loop.millis();
       try {
         return step.get();
       } catch (Unavailable e) {
         patienceMs -= CHECK_MS + Math.min(loop.millis() - beganMs, FAILING_MS);
-        if (!ownership.confirm() || patienceMs < 0) {
+        if (ownership.confirm() && (isFirst || patienceMs < 0) && copies.look()) {
+          patienceMs = AUDIT_PATIENCE_MS;
+        }
+        if (!ownership.isOwned() || patienceMs < 0) {
           throw e;
         }
         LOG.info("the audit of the new index will be tried again: {}", e.getMessage());

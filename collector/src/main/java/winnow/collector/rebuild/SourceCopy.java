@@ -20,10 +20,12 @@ final class SourceCopy {
 
   private final Fanout fanout;
   private final Cluster cluster;
+  private final BuildOwnership ownership;
   private final int partition;
   private int failures;
 
-  SourceCopy(Fanout fanout, Cluster cluster, int partition) {
+  SourceCopy(Fanout fanout, Cluster cluster, BuildOwnership ownership, int partition) {
+    this.ownership = ownership;
     this.fanout = fanout;
     this.cluster = cluster;
     this.partition = partition;
@@ -37,6 +39,7 @@ final class SourceCopy {
   <R> R ask(Request<R> request) {
     long deadline = Long.MAX_VALUE;
     while (true) {
+      ownership.require();
       List<Topology.Node> copies = cluster.topology().copies(Role.STORE, partition);
       try {
         return ask(copies.get(failures % copies.size()), request);

@@ -1,6 +1,5 @@
 package winnow.collector.rebuild;
 
-import winnow.collector.rebuild.hints.HintCalls;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
@@ -9,6 +8,7 @@ import winnow.collector.index.Row;
 import winnow.collector.judge.Judge;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.model.Ids;
 import winnow.model.Rank;
 import winnow.model.message.Heartbeat;

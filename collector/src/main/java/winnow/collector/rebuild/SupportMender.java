@@ -1,6 +1,5 @@
 package winnow.collector.rebuild;
 
-import winnow.collector.rebuild.hints.HintCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.judge.SupportLog;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.model.log.CollectorRecord.Lowered;
 import winnow.model.message.Request;
 import winnow.replica.Replica;

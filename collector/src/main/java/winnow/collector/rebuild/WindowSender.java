@@ -69,6 +69,7 @@ final class WindowSender {
 
   private final Fanout fanout;
   private final Cluster cluster;
+  private final BuildOwnership ownership;
   private final WindowTable table;
   private final BuildCalls.Build build;
   private final int partitions;
@@ -83,6 +84,7 @@ final class WindowSender {
   WindowSender(
       Fanout fanout,
       Cluster cluster,
+      BuildOwnership ownership,
       WindowTable table,
       BuildCalls.Build build,
       CollectorTuning limits) {
@@ -93,6 +95,7 @@ final class WindowSender {
         new Fanout(
             fanout.loop(), fanout.network(), Math.clamp(stores, calls, MOST_FANOUTS * calls));
     this.cluster = cluster;
+    this.ownership = ownership;
     this.table = table;
     this.build = build;
     this.limits = limits;
@@ -166,9 +169,10 @@ final class WindowSender {
     var request = new GraphSender.GetEdits(partition, build.marker(), build.base(), from);
     for (int tries = 1; ; tries++) {
       try {
-        return cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS);
+        return ownership.await(
+            () -> cluster.askCopy(Role.STORE, request, IndexRebuild.SLICE_TIMEOUT_MS));
       } catch (Unavailable e) {
-        if (tries == TRIES_TO_FETCH) {
+        if (tries == TRIES_TO_FETCH || !ownership.isOwned()) {
           throw e;
         }
         cluster.askCopy(Role.STORE, new Checkpoints.Keep(partition, build.marker()));

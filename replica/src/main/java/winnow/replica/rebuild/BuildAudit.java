@@ -27,6 +27,9 @@ public interface BuildAudit {
    */
   List<JudgeRecord.Verdict> lostMarks();
 
+  /** Whether it knows by now that the attempt must be {@link Result#BUILD_AGAIN built again}. */
+  boolean hasLostItsCheckpoints();
+
   /** In a fiber, once the copies are written. Throws Unavailable if it should be tried again. */
   Result check();
 
