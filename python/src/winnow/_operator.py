@@ -224,6 +224,10 @@ class Operator:
         """Says what that undo would do now, or fails as it would. It changes nothing."""
         return self._calls.call("plan-undo", request, api.UndoPlan)
 
+    def check_rescue(self, request: api.CheckRescueRequest) -> api.RescueVerdict:
+        """Says whether the root reaches all that an undo or a relink was meant to bring back."""
+        return self._calls.call("check-rescue", request, api.RescueVerdict)
+
     def _link(self, name: str, request: api.RelinkRequest | api.UndoRequest, reply: type[R]) -> R:
         """A gateway gives up on a busy parent after some tries, and refuses if a reference to the
         object was dropped after the ticket. For a much shared object that happens all the time, so

@@ -1,15 +1,19 @@
 """History and undo, where the grace window makes them differ from other storages'."""
 
+import contextlib
+
 import pytest
+import ZODB
 from BTrees.Length import Length
 from BTrees.OOBTree import OOBTree
-from cluster import await_reclaimed
+from cluster import await_reclaimed, until
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 from ZODB.POSException import POSKeyError, UndoError
 
 import winnow
 from storage.databases import Databases, Session, id_of
+from winnow_zodb import WinnowStorage
 
 
 def undo(session: Session, id: bytes) -> None:
@@ -141,3 +145,24 @@ def test_an_operators_undo_reaches_the_connections(databases: Databases) -> None
 def test_an_id_of_no_transaction_cannot_be_undone(databases: Databases, id: bytes) -> None:
     with pytest.raises(UndoError):
         undo(databases.session(), id)
+
+
+def test_a_readers_token_reads_the_past_and_declares_nothing(databases: Databases) -> None:
+    session, urls = databases.session(), databases.cluster.urls
+    session.put(a=1)
+    session.put(a=2)
+    token = databases.client.operator.add_token("reports", "reader")
+
+    def is_taken() -> bool:
+        with contextlib.suppress(winnow.UnauthenticatedError):
+            for url in urls:
+                with winnow.Client(url, token) as client:
+                    client.status()
+            return True
+        return False
+
+    until(is_taken)
+    with contextlib.closing(ZODB.DB(WinnowStorage(urls, token, read_only=True))) as db:
+        assert db.open(before=session.root._p_serial).root()["a"] == 1
+    with winnow.Client(urls, token) as client, pytest.raises(winnow.ForbiddenError):
+        client.declare_bodies_hold_ids()

@@ -132,6 +132,53 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void aRelinkFailsIfAnyOfItsObjectsStaysDetached() {
+    long shared = cluster.publish();
+    long orphan = cluster.publish();
+    long archive = cluster.publish();
+    cluster.detach(orphan);
+    cluster.detach(archive);
+
+    Output output = cluster.winnow("relink", shared, orphan, "--under", archive);
+
+    assertThat(output.exitCode()).isOne();
+    assertThat(output.err()).contains("STILL DETACHED", "Object " + orphan);
+    succeeds("relink", archive, "--under", 0);
+    succeeds("relink", shared, orphan, "--under", archive);
+  }
+
+  @Test
+  void anUndoThatIsRunAgainGetsTheSameVerdict() {
+    long folder = cluster.publish();
+    long document = cluster.client.read(folder).getRefs(0);
+    long inner = cluster.client.update(it -> it.unlink(folder, document));
+    long outer = cluster.detach(folder);
+
+    for (int run = 0; run < 2; run++) {
+      Output output = cluster.winnow("undo", inner, "--links-only");
+      assertThat(output.exitCode()).isOne();
+      assertThat(output.err()).contains("STILL DETACHED", String.valueOf(outer));
+    }
+    succeeds("undo", outer);
+    succeeds("undo", inner, "--links-only");
+  }
+
+  @Test
+  void anUndoOfARecursiveDeleteFailsUntilAllOfItIsBack() {
+    long folder = cluster.publish();
+    long document = cluster.client.read(folder).getRefs(0);
+    long outer = cluster.detach(folder);
+    long inner = cluster.client.update(it -> it.unlink(folder, document));
+
+    Output output = cluster.winnow("undo", outer);
+
+    assertThat(output.exitCode()).isOne();
+    assertThat(output.err()).contains("STILL DETACHED", "Object " + document);
+    succeeds("undo", inner);
+    succeeds("undo", outer, "--links-only");
+  }
+
+  @Test
   void anUndoGoesPastLaterWorkOnlyIfAsked() {
     long folder = cluster.publish();
     long document = cluster.client.read(folder).getRefs(0);

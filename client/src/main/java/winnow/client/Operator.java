@@ -20,6 +20,7 @@ import winnow.v1.ApprovalPlan;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditReply;
 import winnow.v1.AuditRequest;
+import winnow.v1.CheckRescueRequest;
 import winnow.v1.Done;
 import winnow.v1.DrainRequest;
 import winnow.v1.Failure;
@@ -42,6 +43,7 @@ import winnow.v1.RebuildRequest;
 import winnow.v1.ReleaseHoldRequest;
 import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.RescueVerdict;
 import winnow.v1.ResumeRequest;
 import winnow.v1.RevokeTokenRequest;
 import winnow.v1.SetGraceRequest;
@@ -342,6 +344,11 @@ public final class Operator {
   /** Says what that undo would do now, or fails as it would. It changes nothing. */
   public UndoPlan planUndo(UndoRequest request) {
     return call(OperatorGrpc.getPlanUndoMethod(), request);
+  }
+
+  /** Says whether the root reaches all that an undo or a relink was meant to bring back. */
+  public RescueVerdict checkRescue(CheckRescueRequest request) {
+    return call(OperatorGrpc.getCheckRescueMethod(), request);
   }
 
   /** Whether a new ticket would get a conflict too. */

@@ -60,8 +60,8 @@ record Relinks(RescueReads reads, long parentId) {
     if (tops.ids().length == 0 && before == 0) {
       throw new Refusal(
           Refusal.Code.INVALID,
-          "nothing waits in the trash under commit %d. Whatever it detached has been linked again, or reclaimed"
-              .formatted(commit));
+          "nothing waits in the trash under commit %d. %s"
+              .formatted(commit, whyNone(commit, tops)));
     }
     if (tops.ids().length == 0) {
       return new Round(before, true);
@@ -79,6 +79,16 @@ record Relinks(RescueReads reads, long parentId) {
       throw new Refusal(Refusal.Code.INVALID, "the root does not reach " + parentId, parentId);
     }
     return new Round(version, tops.reachAll());
+  }
+
+  private String whyNone(long commit, CommitTops tops) {
+    if (tops.standIn() != 0) {
+      return CommitTops.describeStandIn(commit, tops.standIn());
+    }
+    return "Whatever it detached has been linked again, or reclaimed"
+        + (reads.database().evidence().knowsStandIns()
+            ? ""
+            : ", or else waits under a rebuild's TID in preview");
   }
 
   private Refusal partlyLinked(long version, Refusal refusal) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import winnow.model.IdSet;
 import winnow.model.ReferenceSet;
 import winnow.model.Role;
@@ -96,12 +97,14 @@ public final class RescueEvidence {
     return Scatter.ask(loop, partitions, ids, Scatter.inPieces(question, IDS_A_CALL));
   }
 
+  /** Whether the collectors tell {@link UndoCalls.Orphans#standIn}. */
+  boolean knowsStandIns() {
+    return cluster.topology().clusterVersion() >= 7;
+  }
+
   /** For each partition, what waits under a commit's mark. See {@link UndoCalls.GetOrphans}. */
   public List<UndoCalls.Orphans> orphansOf(long commit, long judged, int most) {
-    LedgerCalls.Newest newest = newestPosition.ask();
-    if (newest.rebuilding()) {
-      throw new Unavailable("this needs the index, which is being built");
-    }
+    LedgerCalls.Newest newest = positionWithAnIndex();
     long through = Math.min(judged, newest.lastCommit());
     List<Promise<UndoCalls.Orphans>> shares = new ArrayList<>();
     for (int partition = 0; partition < cluster.topology().partitions(); partition++) {
@@ -110,6 +113,35 @@ public final class RescueEvidence {
       shares.add(loop.fork(() -> cluster.askCopy(Role.COLLECTOR, request)));
     }
     return Promise.awaitAll(shares);
+  }
+
+  /**
+   * Those of the objects that are in the trash, by the verdicts through {@code judged} at least.
+   */
+  public long[] markedAmong(long[] ids, long judged) {
+    long need = positionWithAnIndex().position();
+    Scatter.Question<Boolean> question =
+        (partition, own, _) -> {
+          CollectorQuestions.copiesUp(cluster, partition);
+          var request = new LaterWorkCalls.GetMarked(partition, need, judged, IdSet.of(own));
+          LaterWorkCalls.Marked marked = cluster.askCopy(Role.COLLECTOR, request);
+          if (!marked.isCurrent()) {
+            throw new Unavailable("the collectors have yet to judge commit " + judged);
+          }
+          return Arrays.stream(own).mapToObj(marked.ids()::contains).toList();
+        };
+    List<Boolean> isMarked =
+        Scatter.ask(
+            loop, cluster.topology().partitions(), ids, Scatter.inPieces(question, IDS_A_CALL));
+    return IntStream.range(0, ids.length).filter(isMarked::get).mapToLong(i -> ids[i]).toArray();
+  }
+
+  private LedgerCalls.Newest positionWithAnIndex() {
+    LedgerCalls.Newest newest = newestPosition.ask();
+    if (newest.rebuilding()) {
+      throw new Unavailable("this needs the index, which is being built");
+    }
+    return newest;
   }
 
   /** From a copy of the index that has reached {@code need}. */

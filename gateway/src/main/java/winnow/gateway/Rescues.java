@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import winnow.gateway.rescue.LinkWatch;
 import winnow.gateway.rescue.RepeatedUndo;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.gateway.rescue.RescueReads;
 import winnow.gateway.rescue.UndoPlanner;
 import winnow.model.IdSet;
@@ -148,6 +149,11 @@ public final class Rescues {
         () -> describe(undo, UndoPlanner.of(reads, undo, database.evidence().position()).plan(0)));
   }
 
+  /** Gives the verdict on a rescue that has been made. It changes nothing. */
+  public RescueCheck.Verdict check(Function<RescueCheck, RescueCheck.Verdict> question) {
+    return Gateway.refusing(() -> question.apply(new RescueCheck(reads)));
+  }
+
   private Order.Ticket ownTicket() {
     ownTicket = Optional.of(ownTicket.orElseGet(database::backdatedTicket));
     return ownTicket.orElseThrow();
@@ -172,6 +178,11 @@ public final class Rescues {
     reclaimed.addAll(plan.gone());
     long[] unlinked = plan.commit().checks().stream().mapToLong(Api.Check::id).toArray();
     return new Api.UndoPlan(
-        written, reclaimed.toArray(), unlinked, plan.skipped().toArray(), plan.inBoth().toArray());
+        written,
+        reclaimed.toArray(),
+        unlinked,
+        plan.skipped().toArray(),
+        plan.inBoth().toArray(),
+        plan.linked().toArray());
   }
 }

@@ -5,12 +5,10 @@ import { propose } from "./dialog.js";
 import { explainedObject } from "./explain.js";
 import { planForCommit } from "./relink.js";
 import { element, firstFew, objects, reason, timeOfDay, warning } from "./text.js";
-import { noteUndone } from "./trash.js";
+import { doubtAfter } from "./verdict.js";
 
 /** @typedef {import("./dialog.js").Plan} Plan */
 
-/** So many of the objects that an undo wrote are looked up afterwards. */
-const MOST_EXPLAINED = 20;
 /** The last two are for a commit whose earlier versions, or whose former parents, have gone. */
 const LESS_MAY_WORK = ["CONFLICT", "TOO_LARGE", "UNAVAILABLE", "SNAPSHOT_TOO_OLD", "INVALID"];
 
@@ -64,6 +62,7 @@ export function undo(commit, row) {
         stake,
         warning(`The whole commit cannot be undone: ${reason(obstacle)}.`),
         `The references that it dropped can still be put back in ${named(plan.written)}. Every body and every later edit then stays as it is.`,
+        comingBack(plan),
         ...exceptions(plan),
       ],
       label: "Put the references back",
@@ -80,6 +79,7 @@ export function undo(commit, row) {
     effects: [
       stake,
       `One new commit restores the earlier body and references of ${named(plan.written)}.`,
+      comingBack(plan),
       listed("What it created or linked again goes to the trash, unless something else links it", plan.unlinked),
       ...exceptions(plan),
     ],
@@ -96,7 +96,6 @@ export function undo(commit, row) {
   function outcome(linksOnly, plan, undone) {
     const { tid, written, skipped, reclaimed } = undone;
     if (!written.length && !undone.incomplete) throw nothingToPutBack(undone);
-    noteUndone(commit);
     const lines = [
       linksOnly
         ? `${skipped.length || reclaimed.length ? "Only some" : "The"} references are back as of TID ${tid}. No body was restored.`
@@ -104,15 +103,15 @@ export function undo(commit, row) {
       ...exceptions(undone),
       ...(undone.incomplete ? [warning("The first answer was lost, so these figures may be too low.")] : differences(plan, undone)),
     ];
-    // An undo needs no collector, but this check does, so the outcome does not wait for it.
-    const doubt = stillDetached(commit, orphan, undone).catch(
-      () => "It is not known whether other commits have detached the same objects. Look at the trash before you resume.",
-    );
-    return { lines, doubt };
+    return { lines, doubt: doubtAfter({ undo: { tid: commit, linksOnly } }, tid, commit) };
   }
 
+  /** An undo that links nothing would only take back the commit's edits of live objects. @param {api.UndoPlan} plan */
+  const ifItRescues = (plan) =>
+    plan.linked.length ? whole(plan) : newParent(new Error("it cut nothing off that is still missing, so its undo would keep none of these objects."));
+
   propose(`Undo commit ${commit}`, () =>
-    api.patiently(() => api.planUndo({ tid: commit })).then(whole, lessAfter(...LESS_MAY_WORK)),
+    api.patiently(() => api.planUndo({ tid: commit })).then(ifItRescues, lessAfter(...LESS_MAY_WORK)),
   );
 }
 
@@ -126,6 +125,10 @@ const nothingToPutBack = ({ skipped }) =>
 
 /** @param {string} what @param {string[]} ids */
 const listed = (what, ids) => (ids.length ? warning(`${what}: ${named(ids)}.`) : "");
+
+/** @param {api.UndoPlan} plan */
+const comingBack = ({ linked }) =>
+  `It links ${named(linked)} again, with all that hangs below now, even where a later commit has deleted one again or linked it elsewhere too.`;
 
 /** What is not as it was before the commit. @param {api.UndoEffect} effect */
 const exceptions = ({ skipped, reclaimed, inBoth }) => [
@@ -149,23 +152,4 @@ function differences(plan, done) {
     listed("Unlike in the plan, written", without(done.written, plan.written)),
     listed("Unlike in the plan, not written", without(plan.written, done.written)),
   ];
-}
-
-/**
- * A parent that a later commit has detached keeps nothing, and the operator must not think it does.
- * Nor does an undo link what the commit created without a link.
- * @param {string} commit @param {string} orphan one that it detached @param {api.Undone} undone
- */
-async function stillDetached(commit, orphan, { tid, written }) {
-  for (const id of written.slice(0, MOST_EXPLAINED)) {
-    const { fate, summary, detachedBy = "0" } = await api.patiently(() => api.explain(id));
-    const isAsBefore = detachedBy !== "0" && (BigInt(detachedBy) < BigInt(commit) || detachedBy === tid);
-    if (fate !== "REACHABLE" && !isAsBefore) {
-      return `${fate === "UNDECIDED" ? "Not known to be reachable" : "Still detached"}: ${summary}`;
-    }
-  }
-  if ((await api.patiently(() => api.explain(orphan))).mark === commit) {
-    return `Object ${orphan} is still in the trash. Press Undo again to give what is left a new parent.`;
-  }
-  return written.length > MOST_EXPLAINED ? "Look at the trash for anything that other commits have detached." : "";
 }

@@ -26,7 +26,9 @@
  * @typedef {{written: string[], reclaimed: string[], skipped: string[], inBoth: string[]}} UndoEffect
  * @typedef {UndoEffect & {tid: string, incomplete: boolean}} Undone
  * @typedef {{tid: string, linksOnly?: boolean, skipConflicts?: boolean}} Undo
- * @typedef {UndoEffect & {unlinked: string[]}} UndoPlan
+ * @typedef {UndoEffect & {unlinked: string[], linked: string[]}} UndoPlan
+ * @typedef {{undo: Undo} | {relink: {id: string, under: string}} | {relinkCommit: {commit: string, under: string}}} Rescue
+ * @typedef {{outcome: string, summary: string, id: string, waiting: string}} Verdict
  * @typedef {{leastObjects: string, mostObjects: string, keptBy: string[], stranded: string[]}} ApprovalPlan
  */
 
@@ -103,6 +105,9 @@ export const planUndo = (request) => call("plan-undo", request);
 
 /** @param {Undo} request @param {string} ticket @returns {Promise<Undone>} */
 export const undo = (request, ticket) => call("undo", { ...request, ticket });
+
+/** @param {Rescue} rescue @param {string} tid of its reply @returns {Promise<Verdict>} */
+export const checkRescue = (rescue, tid) => call("check-rescue", { ...rescue, tid });
 
 /** @param {string} name @param {object} request */
 async function call(name, request, patienceMs = LONG_PATIENCE_MS) {

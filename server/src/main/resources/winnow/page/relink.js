@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { propose } from "./dialog.js";
 import { element, objects } from "./text.js";
-import { noteUndone } from "./trash.js";
+import { doubtAfter } from "./verdict.js";
 
 /**
  * @typedef {import("./dialog.js").Plan} Plan
@@ -15,7 +15,10 @@ export function linkObject(id) {
   propose(`Link object ${id} again`, async () => {
     const orphan = await explainOrphan(id);
     const top = orphan.cutOff ?? id;
-    return plan(orphan, top, [], `Object ${top}, with all that it reaches,`, (under, ticket) => api.relink(top, under, ticket));
+    return plan(orphan, top, [], `Object ${top}, with all that it reaches,`, async (under, ticket) => {
+      const { tid } = await api.relink(top, under, ticket);
+      return { tid, doubt: doubtAfter({ relink: { id: top, under } }, tid) };
+    });
   });
 }
 
@@ -32,9 +35,8 @@ export function linkRow(mark, row) {
 export function planForCommit(orphan, reasons) {
   const { id = "", top = id, mark = "" } = orphan;
   return plan(orphan, top, reasons, "All that is left of this detach", async (under, ticket) => {
-    const made = await api.relinkCommit(mark, under, ticket);
-    noteUndone(mark);
-    return made;
+    const { tid } = await api.relinkCommit(mark, under, ticket);
+    return { tid, doubt: doubtAfter({ relinkCommit: { commit: mark, under } }, tid, mark) };
   });
 }
 
@@ -47,10 +49,10 @@ async function explainOrphan(id) {
 
 /**
  * @param {api.Explanation} orphan @param {string} top @param {Lines} reasons @param {string} what
- * @param {(under: string, ticket: string) => Promise<{tid: string}>} link
+ * @param {(under: string, ticket: string) => Promise<{tid: string, doubt: Promise<string>}>} link
  * @returns {Promise<Plan>}
  */
-async function plan({ id = "", formerParent }, top, reasons, what, link) {
+async function plan({ formerParent }, top, reasons, what, link) {
   const status = await api.patiently(api.status);
   if (status.bodiesHoldIds) return throughTheApplication(top, reasons, status);
 
@@ -65,11 +67,7 @@ async function plan({ id = "", formerParent }, top, reasons, what, link) {
     async act(ticket) {
       const under = parent.value.trim();
       if (!/^\d+$/.test(under)) throw new Error("the parent must be an object's id.");
-      const { tid } = await link(under, ticket);
-      const doubt = api.patiently(() => api.explain(id)).then(
-        ({ fate, summary }) => (fate === "REACHABLE" ? "" : `Not known to be kept: ${summary}`),
-        () => "It is not known whether the root reaches that parent. Look at the trash before you resume.",
-      );
+      const { tid, doubt } = await link(under, ticket);
       return { lines: [`${what} hangs from object ${under} as of TID ${tid}.`], doubt };
     },
   };

@@ -59,6 +59,9 @@ export const refreshTrash = () => turnTo({ ...view, askAt: 0 });
 export const noteUndone = (commit) => undoneAt.set(commit, Date.now());
 
 /** @param {string} commit */
+export const forgetUndone = (commit) => undoneAt.delete(commit);
+
+/** @param {string} commit */
 export const rowOf = (commit) => rows().find((row) => row.commit === commit);
 
 /** @param {ReturnType<typeof newView>} next */

@@ -7,6 +7,7 @@ import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -205,7 +206,11 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
       screen.note(
           "winnow: the copies of these objects are empty, since their bodies are lost: " + lost);
     }
-    return RelinkCommand.isReached(client, screen, top, parent) && subtree.lost().isEmpty() ? 0 : 1;
+    List<Long> copies = Arrays.stream(tops).mapToObj(graft::newId).toList();
+    return RescueEnding.isAllKept(client, screen, RescueEnding.ofLinks(copies, linked))
+            && subtree.lost().isEmpty()
+        ? 0
+        : 1;
   }
 
   private int reportEarlierRun(WinnowClient client, Screen screen, Map<Long, Long> copies) {
@@ -218,7 +223,8 @@ public final class RestoreSubtreeCommand extends ClusterCommand {
                     screen.line(
                         "An earlier run has restored object %d as %d, and %d refers to it."
                             .formatted(id, copy, parent))));
-    return RelinkCommand.isReached(client, screen, top, parent) ? 0 : 1;
+    var made = RescueEnding.ofLinks(List.copyOf(copies.values()), client.status().getTid());
+    return RescueEnding.isAllKept(client, screen, made) ? 0 : 1;
   }
 
   private static StoredObject present(long top) {

@@ -1,6 +1,5 @@
 package winnow.cli.operator;
 
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -10,7 +9,7 @@ import winnow.client.WinnowClient;
 import winnow.client.WinnowException;
 import winnow.model.IdSet;
 import winnow.transfer.TransferFailure;
-import winnow.v1.ExplainReply;
+import winnow.v1.CheckRescueRequest;
 import winnow.v1.Failure;
 import winnow.v1.UndoReply;
 import winnow.v1.UndoRequest;
@@ -19,9 +18,6 @@ import winnow.v1.UndoRequest;
     name = "undo",
     description = "Gives each object that a commit rewrote its earlier body and references.")
 public final class UndoCommand extends ClusterCommand {
-  /** The first so many of the written objects are looked up afterwards. */
-  private static final int MOST_EXPLAINED = 100;
-
   @Parameters(
       paramLabel = "TID",
       converter = WholeNumber.class,
@@ -47,18 +43,16 @@ public final class UndoCommand extends ClusterCommand {
 
   @Override
   int run(WinnowClient client, Screen screen) {
+    UndoRequest request =
+        UndoRequest.newBuilder()
+            .setTid(tid)
+            .setLinksOnly(linksOnly)
+            .setSkipConflicts(skipConflicts)
+            .setMayDetach(mayDetach)
+            .build();
     UndoReply reply;
     try {
-      reply =
-          client
-              .operator()
-              .undo(
-                  UndoRequest.newBuilder()
-                      .setTid(tid)
-                      .setLinksOnly(linksOnly)
-                      .setSkipConflicts(skipConflicts)
-                      .setMayDetach(mayDetach)
-                      .build());
+      reply = client.operator().undo(request);
     } catch (WinnowException e) {
       screen.failure(e.failure());
       if (e.error() == Failure.Error.CONFLICT && client.status().getBodiesHoldIds()) {
@@ -98,7 +92,8 @@ public final class UndoCommand extends ClusterCommand {
           "winnow: the commit moved these, and they are now in BOTH their old and their new places: "
               + some(reply.getInBothList()));
     }
-    return areReached(client, screen, reply) && reply.getReclaimedCount() == 0 ? 0 : 1;
+    var made = CheckRescueRequest.newBuilder().setUndo(request).setTid(reply.getTid());
+    return RescueEnding.isAllKept(client, screen, made) && reply.getReclaimedCount() == 0 ? 0 : 1;
   }
 
   private static String some(List<Long> ids) {
@@ -123,47 +118,5 @@ public final class UndoCommand extends ClusterCommand {
                 tid,
                 objects,
                 reply.getTid());
-  }
-
-  /**
-   * A parent that a later commit has detached keeps nothing, and the operator must not think it
-   * does.
-   */
-  private boolean areReached(WinnowClient client, Screen screen, UndoReply undone) {
-    List<Long> written = undone.getWrittenList();
-    for (long id : Iterables.limit(written, MOST_EXPLAINED)) {
-      String doubt;
-      try {
-        ExplainReply reply = client.explain(id);
-        if (reply.getFate() == ExplainReply.Fate.REACHABLE || isAsBefore(reply, undone)) {
-          continue;
-        }
-        doubt =
-            (reply.getFate() == ExplainReply.Fate.UNDECIDED
-                    ? "NOT KNOWN to be reachable. "
-                    : "STILL DETACHED. ")
-                + reply.getSummary();
-      } catch (WinnowException e) {
-        screen.note(
-            "winnow: the undo is made. The index cannot say now whether other commits have detached the same objects, so run 'winnow preview' before you resume: "
-                + e.getMessage());
-        return true;
-      }
-      screen.note("winnow: the undo is made, but object " + id + ", which it wrote, is " + doubt);
-      return false;
-    }
-    if (written.size() > MOST_EXPLAINED) {
-      screen.note(
-          "winnow: only the first "
-              + MOST_EXPLAINED
-              + " of them were looked up.  'winnow preview' lists whatever is still detached.");
-    }
-    return true;
-  }
-
-  /** An object that the root did not reach before the commit is rightly detached after its undo. */
-  private boolean isAsBefore(ExplainReply object, UndoReply undone) {
-    long by = object.getDetachedBy();
-    return by != 0 && (by < tid || by == undone.getTid());
   }
 }

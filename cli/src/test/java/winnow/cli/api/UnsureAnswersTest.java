@@ -19,15 +19,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import winnow.cli.SharedCluster;
 import winnow.cli.SharedCluster.Output;
+import winnow.v1.CheckRescueRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.DrainRequest;
-import winnow.v1.ExplainReply;
-import winnow.v1.ExplainRequest;
 import winnow.v1.OperatorGrpc;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.RescueVerdict;
 import winnow.v1.SetGraceRequest;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusRequest;
@@ -121,17 +121,6 @@ class UnsureAnswersTest {
       StatusReply usual = StatusReply.newBuilder().setGraceMs(600_000).build();
       answer(observer, Objects.requireNonNullElse(statuses.poll(), usual));
     }
-
-    @Override
-    public void explain(ExplainRequest request, StreamObserver<ExplainReply> observer) {
-      if (request.getId() == UNANSWERED) {
-        observer.onError(Status.UNAVAILABLE.asException());
-        return;
-      }
-      var fate =
-          request.getId() == UNDECIDED ? ExplainReply.Fate.UNDECIDED : ExplainReply.Fate.REACHABLE;
-      answer(observer, ExplainReply.newBuilder().setFate(fate).build());
-    }
   }
 
   private final class Operators extends OperatorGrpc.OperatorImplBase {
@@ -144,6 +133,17 @@ class UnsureAnswersTest {
     @Override
     public void relink(RelinkRequest request, StreamObserver<CommitReply> observer) {
       answer(observer, CommitReply.newBuilder().setTid(1).build());
+    }
+
+    @Override
+    public void checkRescue(CheckRescueRequest request, StreamObserver<RescueVerdict> observer) {
+      long id = request.getRelink().getId();
+      if (id == UNANSWERED) {
+        observer.onError(Status.UNAVAILABLE.asException());
+        return;
+      }
+      var outcome = id == UNDECIDED ? RescueVerdict.Outcome.NOT_KNOWN : RescueVerdict.Outcome.KEPT;
+      answer(observer, RescueVerdict.newBuilder().setOutcome(outcome).build());
     }
 
     @Override

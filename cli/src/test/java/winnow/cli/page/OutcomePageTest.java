@@ -44,7 +44,7 @@ class OutcomePageTest extends OperatorsPage {
 
     page.awaitText("trash", Long.toString(detach(0, parent)));
     page.driver.executeScript("window.mended = true");
-    undoAndCloseDuring("/explain", commit);
+    undoAndCloseDuring("/check-rescue", commit);
     page.awaitText("missed", "Still detached");
   }
 

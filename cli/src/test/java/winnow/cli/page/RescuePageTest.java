@@ -118,6 +118,45 @@ class RescuePageTest extends OperatorsPage {
     assertThat(client.explain(upload).getFate()).isEqualTo(Fate.REACHABLE);
   }
 
+  @Test
+  void anUndoOfARecursiveDeleteSaysWhatIsLeftAndThenLinksThat() {
+    long folder = folder(0, 1);
+    long subfolder = folder(folder, 3);
+    long commit = detach(0, folder);
+    detach(folder, subfolder);
+
+    ask("undo", commit);
+    page.awaitText("effects", "It links 1 object (" + folder + ") again");
+    confirm("Still detached");
+    assertThat(page.textOf("effects")).contains("with 2 more");
+    page.click("#close");
+
+    page.awaitText("trash", Long.toString(subfolder));
+    ask("undo", commit);
+    page.awaitText("confirm", "Link again");
+    confirm("hangs from object");
+    assertThat(client.explain(subfolder).getFate()).isEqualTo(Fate.REACHABLE);
+  }
+
+  @Test
+  void anUploadsRowLinksItAndLeavesTheEditOfItsCommit() {
+    long live = folder(0, 1);
+    ByteString edited = ByteString.copyFromUtf8("edited");
+    var upload =
+        client.transact(
+            it -> {
+              it.write(live, List.of(), edited);
+              return it.create(List.of(), ByteString.EMPTY);
+            });
+
+    ask("undo", upload.tid());
+    page.click("#confirm");
+    awaitDialog("as of TID");
+
+    assertThat(client.read(live).getData()).isEqualTo(edited);
+    assertThat(client.explain(upload.value()).getFate()).isEqualTo(Fate.REACHABLE);
+  }
+
   /** Detaches the folder, and writes it until no undo of the detach is left. */
   private void outlastTheWindow(long parent, long folder) {
     long commit = detach(parent, folder);

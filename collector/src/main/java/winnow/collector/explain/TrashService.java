@@ -285,7 +285,18 @@ public final class TrashService {
     detach.ifPresent(it -> it.groups().forEach(group -> ids.addAll(waiting(group))));
     IdSet tops = detach.map(it -> it.tops().and(ids)).orElseGet(IdSet::new);
     long count = ids.size();
-    return new UndoCalls.Orphans(ids.take(question.most()), tops.take(question.most()), count);
+    long standIn =
+        index
+            .marks()
+            .standInsFor(question.commit())
+            .filter(mark -> trash.find(mark).filter(this::waits).isPresent())
+            .findFirst()
+            .orElse(0);
+    return new UndoCalls.Orphans(
+        ids.take(question.most()),
+        tops.take(question.most()),
+        count,
+        replica.cluster().topology().clusterVersion() >= 7 ? standIn : 0);
   }
 
   private Questions.Sum sum(Questions.GetSum question) {

@@ -178,6 +178,13 @@ public final class Marks {
     return madeUp.contains(commit) ? 0 : commit;
   }
 
+  /** The marks of no real commit that may stand for this one, among others. */
+  public LongStream standInsFor(long commit) {
+    return madeUp.contains(commit)
+        ? LongStream.empty()
+        : Arrays.stream(madeUp.toArray()).filter(mark -> commit <= Math.max(mark, base));
+  }
+
   public Mark of(Row row) {
     return row.mark().isNone() ? trash.largeMarkOf(row.id()) : row.mark();
   }

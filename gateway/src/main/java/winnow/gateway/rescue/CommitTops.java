@@ -23,8 +23,9 @@ import winnow.model.message.UndoCalls;
  *
  * @param ids none if no orphan is left
  * @param reachAll whether they are known to reach every orphan
+ * @param standIn see {@link UndoCalls.Orphans}
  */
-public record CommitTops(long[] ids, boolean reachAll) {
+public record CommitTops(long[] ids, boolean reachAll, long standIn) {
   private static final int MOST_READ = Api.MAX_READ_IDS;
 
   /** In a fiber. It needs the verdicts through the TID {@code judged}. */
@@ -32,24 +33,36 @@ public record CommitTops(long[] ids, boolean reachAll) {
     IdSet orphans = new IdSet();
     IdSet noted = new IdSet();
     long count = 0;
-    for (UndoCalls.Orphans share :
-        reads.database().evidence().orphansOf(commit, judged, MOST_READ)) {
+    List<UndoCalls.Orphans> shares =
+        reads.database().evidence().orphansOf(commit, judged, MOST_READ);
+    long standIn = standInAmong(shares);
+    for (UndoCalls.Orphans share : shares) {
       orphans.addAll(share.ids());
       noted.addAll(share.tops());
       count += share.count();
     }
     if (count > MOST_READ && !noted.isEmpty()) {
-      return new CommitTops(noted.take(Api.MAX_WRITES).toArray(), false);
+      return new CommitTops(noted.take(Api.MAX_WRITES).toArray(), false, standIn);
     }
     IdSet some = orphans.take(MOST_READ);
     try {
-      return new CommitTops(topsOf(referencesOf(reads, some), some, noted), count <= MOST_READ);
+      return new CommitTops(
+          topsOf(referencesOf(reads, some), some, noted), count <= MOST_READ, standIn);
     } catch (Refusal refusal) {
       if (refusal.code() != Refusal.Code.TOO_LARGE || reads.mayPassWithMore(refusal)) {
         throw refusal;
       }
-      return new CommitTops((noted.isEmpty() ? some : noted).toArray(), false);
+      return new CommitTops((noted.isEmpty() ? some : noted).toArray(), false, standIn);
     }
+  }
+
+  static long standInAmong(List<UndoCalls.Orphans> shares) {
+    return shares.stream().mapToLong(UndoCalls.Orphans::standIn).max().orElse(0);
+  }
+
+  public static String describeStandIn(long commit, long standIn) {
+    return "The index has been rebuilt since commit %d, and cannot tell which commits detached the orphans that preview lists under %d. A relink of that TID keeps them all."
+        .formatted(commit, standIn);
   }
 
   /** Those that have been reclaimed meanwhile are left out. */

@@ -114,7 +114,8 @@ final class LinksUndo implements UndoPlanner {
         new LinkWatch(reads, since).guard(puts, edits, links.plus(moves), overtaken),
         gone,
         skipped,
-        new MovedObjects(reads, undo.tid()).stillInANewPlace(moves, 0));
+        new MovedObjects(reads, undo.tid()).stillInANewPlace(moves, 0),
+        IdSet.of(links.ids()));
   }
 
   @Override

@@ -12,8 +12,9 @@ public sealed interface UndoPlanner permits WholeUndo, LinksUndo {
    * @param gone the objects that it cannot link again, since they have been reclaimed
    * @param skipped those that it does not link, since a later commit dropped them again
    * @param inBoth those that it links where they were moved from, and that stay where they went
+   * @param linked those to which it puts a reference back
    */
-  record Plan(RescueCommit commit, IdSet gone, IdSet skipped, IdSet inBoth) {}
+  record Plan(RescueCommit commit, IdSet gone, IdSet skipped, IdSet inBoth, IdSet linked) {}
 
   /** {@code since} is the position of the call's ticket. */
   static UndoPlanner of(RescueReads reads, Api.Undo undo, long since) {

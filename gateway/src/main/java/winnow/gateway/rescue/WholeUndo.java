@@ -100,7 +100,7 @@ record WholeUndo(RescueReads reads, Api.Undo undo, long since, long deadlineMs)
         throw refusal;
       }
     }
-    return new Plan(check.guard(puts), gone, new IdSet(), new IdSet());
+    return new Plan(check.guard(puts), gone, new IdSet(), new IdSet(), IdSet.of(restored.ids()));
   }
 
   @Override

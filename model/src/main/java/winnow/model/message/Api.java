@@ -184,9 +184,15 @@ public final class Api {
    * What an undo would do. See {@link Undone}.
    *
    * @param unlinked those that would go to the trash, unless something else links them
+   * @param linked those to which it would put a reference back
    */
   public record UndoPlan(
-      long[] written, long[] reclaimed, long[] unlinked, long[] skipped, long[] inBoth) {
+      long[] written,
+      long[] reclaimed,
+      long[] unlinked,
+      long[] skipped,
+      long[] inBoth,
+      long[] linked) {
     public Undone madeAt(long tid) {
       return new Undone(tid, written, reclaimed, skipped, inBoth, false);
     }

@@ -144,9 +144,14 @@ public final class UndoCalls {
   public record GetOrphans(int partition, long need, long judged, long commit, int most)
       implements Request<Orphans> {}
 
-  /** The first of those orphans, the first of their tops as they were judged, and their count. */
+  /**
+   * The first of those orphans, the first of their tops as they were judged, and their count.
+   *
+   * @param standIn a rebuild's mark under which more of them may wait, since it could not tell
+   *     which commits had detached its orphans; or 0
+   */
   @Since(6)
-  public record Orphans(IdSet ids, IdSet tops, long count) {}
+  public record Orphans(IdSet ids, IdSet tops, long count, @Since(7) long standIn) {}
 
   /** Has the leader log that bodies hold ids, unless it has. With false, it only asks. */
   @RequestId(value = 0x4a6b7fc1ee84af5dL, cost = Cost.PROMPT)

@@ -21,7 +21,15 @@ final class ActionLog {
 
   /** An operator's call is logged unless it is named here. */
   private static final Set<String> ONLY_LOOK =
-      Set.of("preview", "list-holds", "plan-undo", "plan-approval", "ticket", "list-tokens", "log");
+      Set.of(
+          "preview",
+          "list-holds",
+          "plan-undo",
+          "check-rescue",
+          "plan-approval",
+          "ticket",
+          "list-tokens",
+          "log");
 
   private ActionLog() {}
 

@@ -47,6 +47,8 @@ public record Call(
           WinnowGrpc.getListCommitsMethod(),
           WinnowGrpc.getListVersionsMethod(),
           WinnowGrpc.getReferrersMethod(),
+          // A reader may only ask, as its handler sees to.
+          WinnowGrpc.getDeclareMethod(),
           WinnowGrpc.getExplainMethod());
 
   /** Answers a request, usually with what {@link Exchange#encode} makes of a reply. */

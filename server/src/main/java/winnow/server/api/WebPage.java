@@ -30,7 +30,8 @@ final class WebPage {
             "explain.js",
             "reclaiming.js",
             "text.js",
-            "trash.js")) {
+            "trash.js",
+            "verdict.js")) {
       server.route().get("/page/" + name).build(requests.bounding(file(name)));
     }
   }

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.ledger.feed.ChangePage;
 import winnow.model.HistoryId;
 import winnow.model.Role;
@@ -381,6 +382,10 @@ public final class Client {
         throw refusal;
       }
     };
+  }
+
+  public RescueCheck.Verdict checkRescue(Function<RescueCheck, RescueCheck.Verdict> question) {
+    return call(TIMEOUT_MS, database -> new Rescues(database).check(question));
   }
 
   private <T> T rescue(RescueOutcomes.Call judged, Function<Rescues, T> attempt) {

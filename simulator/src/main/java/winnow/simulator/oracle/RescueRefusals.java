@@ -16,6 +16,7 @@ final class RescueRefusals {
   private final Graph graph;
   private final LaterWork later;
   private long oldestSnapshot;
+  private long indexBuiltAt;
 
   RescueRefusals(Graph graph) {
     this.graph = graph;
@@ -24,6 +25,10 @@ final class RescueRefusals {
 
   void windowEndsAt(long tid) {
     oldestSnapshot = tid;
+  }
+
+  void indexBuiltAt(long tid) {
+    indexBuiltAt = tid;
   }
 
   boolean justify(Api.Undo undo, long since, Refusal refusal) {
@@ -69,6 +74,9 @@ final class RescueRefusals {
   boolean justifyForTops(long commit, long parent, long since, Refusal refusal) {
     if (refusal.code() != Refusal.Code.INVALID) {
       return justifyForRelink(parent, since, refusal);
+    }
+    if (refusal.getMessage().contains("cannot tell which commits")) {
+      return commit < indexBuiltAt;
     }
     return refusal.ids().length == 0
         ? graph.orphans().stream().noneMatch(it -> it.orphanedAt == commit)

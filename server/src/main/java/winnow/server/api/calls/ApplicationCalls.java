@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import winnow.gateway.Database;
+import winnow.model.Access;
 import winnow.model.message.Api;
 import winnow.model.message.IndexCalls;
 import winnow.model.message.Status;
@@ -14,9 +15,12 @@ import winnow.runtime.Heap;
 import winnow.server.api.Bulk;
 import winnow.server.api.Call;
 import winnow.server.api.Lanes;
+import winnow.server.api.Rejection;
+import winnow.v1.DeclareRequest;
 import winnow.v1.Done;
 import winnow.v1.ExplainReply;
 import winnow.v1.ExplainRequest;
+import winnow.v1.Failure;
 import winnow.v1.IdsReply;
 import winnow.v1.IdsRequest;
 import winnow.v1.ReferrersReply;
@@ -45,14 +49,7 @@ public final class ApplicationCalls {
         Call.of(WinnowGrpc.getIdsMethod(), this::ids),
         Call.holding(WinnowGrpc.getReferrersMethod(), this::referrers),
         Call.of(WinnowGrpc.getExplainMethod(), this::explain),
-        Call.of(
-            WinnowGrpc.getDeclareMethod(),
-            request ->
-                lanes.run(
-                    database ->
-                        Done.newBuilder()
-                            .setTid(database.declare(request.getBodiesHoldIds()))
-                            .build())),
+        Call.holding(WinnowGrpc.getDeclareMethod(), this::declare),
         Call.holding(
             WinnowGrpc.getStatusMethod(),
             (_, exchange) ->
@@ -105,6 +102,16 @@ public final class ApplicationCalls {
                 .thenCompose(
                     page ->
                         exchange.encode((long) Long.BYTES * page.ids().length, () -> reply(page))));
+  }
+
+  private CompletableFuture<HttpResponse> declare(DeclareRequest request, Call.Exchange exchange) {
+    if (request.getBodiesHoldIds() && exchange.caller().access() == Access.READER) {
+      throw new Rejection(
+          Failure.Error.FORBIDDEN, "declare needs an application's token, not a reader's");
+    }
+    return lanes
+        .run(database -> database.declare(request.getBodiesHoldIds()))
+        .thenCompose(tid -> exchange.encode(Done.newBuilder().setTid(tid).build()));
   }
 
   private CompletableFuture<ExplainReply> explain(ExplainRequest request) {

@@ -20,6 +20,7 @@ import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.Rescues;
 import winnow.gateway.Rescues.Signature;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.model.IdSet;
 import winnow.model.SweepLimit;
 import winnow.model.message.ActivityCalls;
@@ -35,6 +36,7 @@ import winnow.server.api.Rejection;
 import winnow.transfer.CopyMark;
 import winnow.v1.ApprovalPlan;
 import winnow.v1.ApproveSweepRequest;
+import winnow.v1.CheckRescueRequest;
 import winnow.v1.CommitReply;
 import winnow.v1.Done;
 import winnow.v1.LedgerMemberRequest;
@@ -45,6 +47,7 @@ import winnow.v1.PreviewRequest;
 import winnow.v1.RebuildRequest;
 import winnow.v1.RelinkCommitRequest;
 import winnow.v1.RelinkRequest;
+import winnow.v1.RescueVerdict;
 import winnow.v1.SetSweepLimitRequest;
 import winnow.v1.TicketReply;
 import winnow.v1.UndoPlan;
@@ -80,6 +83,7 @@ public final class OperatorCalls {
         Call.signed(OperatorGrpc.getRelinkCommitMethod(), this::relinkCommit),
         Call.signed(OperatorGrpc.getUndoMethod(), this::undo),
         Call.of(OperatorGrpc.getPlanUndoMethod(), this::planUndo),
+        Call.of(OperatorGrpc.getCheckRescueMethod(), this::checkRescue),
         Call.of(OperatorGrpc.getPlanApprovalMethod(), this::planApproval).withoutTimeout(),
         Call.of(OperatorGrpc.getListHoldsMethod(), _ -> lanes.run(OperatorCalls::holds)),
         Call.of(OperatorGrpc.getTicketMethod(), _ -> lanes.run(OperatorCalls::ticket)),
@@ -214,17 +218,8 @@ public final class OperatorCalls {
   }
 
   private CompletableFuture<CommitReply> relink(RelinkRequest request, String author) {
-    if (request.getMoreCount() >= Api.MAX_RELINKED) {
-      throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
-    }
+    long[] ids = idsIn(request);
     long parent = inRange(request.getUnder(), "under");
-    long[] ids =
-        LongStream.concat(
-                LongStream.of(request.getId()),
-                request.getMoreList().stream().mapToLong(RelinkRequest.More::getId))
-            .map(id -> inRange(id, "id"))
-            .distinct()
-            .toArray();
     if (Longs.contains(ids, parent)) {
       throw Rejection.invalid("a reference to itself cannot keep object " + parent);
     }
@@ -290,8 +285,48 @@ public final class OperatorCalls {
               .addAllUnlinked(Longs.asList(plan.unlinked()))
               .addAllSkipped(Longs.asList(plan.skipped()))
               .addAllInBoth(Longs.asList(plan.inBoth()))
+              .addAllLinked(Longs.asList(plan.linked()))
               .build();
         });
+  }
+
+  private CompletableFuture<RescueVerdict> checkRescue(CheckRescueRequest request) {
+    long made = inRange(request.getTid(), "tid");
+    Function<RescueCheck, RescueCheck.Verdict> question =
+        switch (request.getRescueCase()) {
+          case UNDO -> {
+            Api.Undo undo = undoIn(request.getUndo());
+            yield check -> check.ofUndo(undo, made);
+          }
+          case RELINK -> {
+            long[] ids = idsIn(request.getRelink());
+            yield check -> check.ofRelink(ids, made);
+          }
+          case RELINK_COMMIT -> {
+            long commit = inRange(request.getRelinkCommit().getCommit(), "commit");
+            yield check -> check.ofRelinkedCommit(commit, made);
+          }
+          case RESCUE_NOT_SET ->
+              throw Rejection.invalid("give the request as undo, relink or relinkCommit");
+        };
+    if (made == 0) {
+      throw Rejection.invalid("give the tid of the rescue's reply");
+    }
+    return rescue(
+        Signature.NONE,
+        (database, rescues) -> RescueVerdicts.of(database, rescues.check(question)));
+  }
+
+  private static long[] idsIn(RelinkRequest request) {
+    if (request.getMoreCount() >= Api.MAX_RELINKED) {
+      throw Rejection.tooLarge("a relink takes at most " + Api.MAX_RELINKED + " objects");
+    }
+    return LongStream.concat(
+            LongStream.of(request.getId()),
+            request.getMoreList().stream().mapToLong(RelinkRequest.More::getId))
+        .map(id -> inRange(id, "id"))
+        .distinct()
+        .toArray();
   }
 
   private static Api.Undo undoIn(UndoRequest request) {

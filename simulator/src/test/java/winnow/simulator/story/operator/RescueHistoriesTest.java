@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Refusal;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.Dice;
@@ -165,8 +167,8 @@ class RescueHistoriesTest {
         assertThat(tries).as("tries").isLessThan(100);
         long orphan = dice.among(graph.orphans()).id();
         long commit = story.ask(() -> story.client.explain(orphan)).mark();
-        if (!succeeds(story.client.undo(ticket(), commit, false))) {
-          succeeds(story.client.undo(ticket(), new Api.Undo(commit, true, true)));
+        if (!undoes(new Api.Undo(commit, false, false), orphan)) {
+          undoes(new Api.Undo(commit, true, true), orphan);
         }
         if (!graph.isReachable(orphan)) {
           story.world.runFor(1_000);
@@ -176,6 +178,22 @@ class RescueHistoriesTest {
         assertThat(graph.isReachable(orphan)).as("%d is back", orphan).isTrue();
         story.world.runFor(1_000);
       }
+    }
+
+    /** Returns whether the undo was made. Its verdict must not vouch for an orphan that is left. */
+    private boolean undoes(Api.Undo undo, long orphan) {
+      Supplier<Api.Undone> call = story.client.undo(ticket(), undo);
+      AtomicLong made = new AtomicLong();
+      if (!succeeds(() -> made.addAndGet(call.get().tid()))) {
+        return false;
+      }
+      switch (check(it -> it.ofUndo(undo, made.get()))) {
+        case RescueCheck.Kept _ -> assertThat(graph.isReachable(orphan)).as("kept").isTrue();
+        case RescueCheck.Unreached(long id) -> assertThat(graph.isReachable(id)).isFalse();
+        case RescueCheck.LeftBehind left -> assertThat(graph.isReachable(left.id())).isFalse();
+        case RescueCheck.NotKnown _ -> {}
+      }
+      return true;
     }
 
     void undoAll(Runnable change, int longestWaitMs) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import winnow.gateway.Refusal;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -34,6 +36,10 @@ public abstract class RescueStories {
 
   protected final Api.Undone undo(long tid, boolean linksOnly) {
     return story.ask(story.client.undo(ticket(), tid, linksOnly));
+  }
+
+  protected final RescueCheck.Verdict check(Function<RescueCheck, RescueCheck.Verdict> question) {
+    return story.ask(() -> story.client.checkRescue(question));
   }
 
   protected final Life.Version newest(long id) {
