@@ -1,4 +1,5 @@
-"""Checks `winnow-zodb restore` on a scratch Plone 6 site with the id Plone and the user admin:
+"""Checks `winnow-zodb restore` on a scratch Plone 6 site with the id Plone, the user admin
+and the add-on plone.app.discussion:
 
     python plone_trash.py etc/zope.conf
 
@@ -16,14 +17,18 @@ from typing import Any
 import transaction
 from AccessControl.SecurityManagement import newSecurityManager
 from plone import api
+from plone.app.contentrules.api import assign_rule
+from plone.app.contentrules.rule import Rule, get_assignments
+from plone.app.discussion.interfaces import IConversation
 from plone.app.redirector.interfaces import IRedirectionStorage
 from plone.app.textfield.value import RichTextValue
+from plone.contentrules.engine.interfaces import IRuleStorage
 from plone.namedfile.file import NamedBlobFile
 from zc.relation.interfaces import ICatalog
-from zope.component import getUtility
+from zope.component import createObject, getUtility
 from zope.component.hooks import setSite
 from zope.intid.interfaces import IIntIds
-from zope.lifecycleevent import modified
+from zope.lifecycleevent import IObjectAddedEvent, modified
 
 from winnow_zodb.trash._command import _start_zope
 from winnow_zodb.trash._tree import descendants
@@ -56,6 +61,13 @@ def build(site: Any) -> tuple[Any, list[Any]]:
             write(page, f'<a href="resolveuid/{chance.choice(inside + outside).UID()}">link</a>')
             transaction.commit()
     api.content.transition(inside[0], "publish")
+    for page in inside[:4]:
+        comment = createObject("plone.Comment")
+        comment.text = "remark"
+        IConversation(page).addComment(comment)
+    rule = getUtility(IRuleStorage)[home.id] = Rule()
+    rule.event = IObjectAddedEvent
+    assign_rule(inner, home.id)
     transaction.commit()
     return home, outside
 
@@ -63,6 +75,9 @@ def build(site: Any) -> tuple[Any, list[Any]]:
 def facts(site: Any, home: Any) -> dict[str, object]:
     intids, relations = getUtility(IIntIds), getUtility(ICatalog)
     found: dict[str, object] = {"order": list(home.objectIds()), "default": home.default_page}
+    entries = site.portal_catalog.unrestrictedSearchResults(path="/".join(home.getPhysicalPath()))
+    found["catalog"] = sorted((it.getPath(), it.review_state, it.total_comments) for it in entries)
+    found["rule"] = list(get_assignments(getUtility(IRuleStorage)[home.id]))
     for item in descendants(home["section"]):
         path, intid = "/".join(item.getPhysicalPath()), intids.getId(item)
         (brain,) = site.portal_catalog.unrestrictedSearchResults(UID=item.UID())

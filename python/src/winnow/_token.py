@@ -8,6 +8,10 @@ from collections.abc import Callable
 _KEPT_SECONDS = 1.0
 
 
+def is_token(text: str) -> bool:
+    return bool(re.fullmatch("[!-~]+", text))
+
+
 class TokenSource:
     def __init__(self, token: str | Callable[[], str]) -> None:
         self._token = token
@@ -25,6 +29,6 @@ class TokenSource:
 
     def _ask(self) -> bytes:
         token = self._token() if callable(self._token) else self._token
-        if not re.fullmatch("[!-~]+", token):
+        if not is_token(token):
             raise ValueError("a token is printable ASCII without spaces, and not empty")
         return token.encode()

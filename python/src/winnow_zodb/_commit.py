@@ -204,10 +204,14 @@ class Commit:
         )
 
     def _prepare_despite_conflicts(self) -> None:
-        deadline = time.monotonic() + self._database.timeout
+        """A try that has got the locks and resolved its conflicts has waited for nobody, so one
+        more follows it, however long the transaction took to send."""
+        deadline, had_locks = time.monotonic() + self._database.timeout, False
         while blocked := self._try_to_prepare():
-            if time.monotonic() > deadline:
+            has_locks = bool(self._request_id)
+            if (had_locks or not has_locks) and time.monotonic() > deadline:
                 raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
+            had_locks = has_locks
 
     def _try_to_prepare(self) -> list[int]:
         """Returns the objects that stood in the way. After a conflict their locks are ours."""

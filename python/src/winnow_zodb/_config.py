@@ -8,6 +8,7 @@ from ZConfig import ConfigurationError
 from ZODB.config import BaseConfig
 
 from winnow_zodb._storage import WinnowStorage
+from winnow_zodb._token_files import token_in
 
 _SETTINGS = """name read_only cache_size blob_dir blob_cache_size timeout lease trust
     allow_outside_references"""
@@ -30,13 +31,13 @@ class Section(BaseConfig):
     def _token(self) -> str:
         """Read again while the storage runs, so that it follows a rotation."""
         if self.config.token_file:
-            return Path(self.config.token_file).read_text().strip()
+            return token_in(Path(self.config.token_file))
         cluster = self._cluster()
         return str(self.config.token or cluster.get("applicationToken") or cluster.get("token", ""))
 
     def _operator_token(self) -> str:
         if self.config.operator_token_file:
-            return Path(self.config.operator_token_file).read_text().strip()
+            return token_in(Path(self.config.operator_token_file))
         return str(self._cluster().get("token", ""))
 
     def _cluster(self) -> Any:

@@ -33,6 +33,11 @@ _RENEW_SECONDS = 60
 # As after a pack, a transaction has only those of its records that are current.
 _PACKED = "p"
 
+_SNAPSHOT_GONE = (
+    "the iteration's snapshot has left the grace window, or was lost in a recovery. Give"
+    " the storage the operator's token, or run 'winnow hold add' first, and start again"
+)
+
 
 class Listing:
     """The records of one snapshot. With an operator, a hold keeps that while it is being read."""
@@ -63,8 +68,11 @@ class Listing:
                 _log.warning("The hold %s stays until it expires: %s", self._hold, error)
         self._operator = None
 
-    def refuse_if_too_old(self) -> None:
-        self._read([winnow.ROOT])
+    def refuse_if_listed(self, id: int, serial: bytes) -> None:
+        """For a version that cannot be found. A copy would take a `POSKeyError` for "no blob"."""
+        query = "SELECT 1 FROM objects WHERE id = ? AND serial = ?"
+        if self._table.execute(query, [id, serial]).fetchone():
+            raise StorageError(_SNAPSHOT_GONE)
 
     def serials(self) -> Iterator[bytes]:
         rows = self._table.execute(
@@ -125,10 +133,7 @@ class Listing:
             found = list(read_all(self._client, ids, self._at))
             if all(it.state == it.PRESENT for it in found):
                 return found
-        raise StorageError(
-            "the iteration's snapshot has left the grace window, or was lost in a recovery. Give"
-            " the storage the operator's token, or run 'winnow hold add' first, and start again"
-        )
+        raise StorageError(_SNAPSHOT_GONE)
 
     @translated
     def _renew(self) -> None:

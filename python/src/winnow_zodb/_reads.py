@@ -1,6 +1,5 @@
 """Reads of any size, and reads of the past."""
 
-import contextlib
 from collections.abc import Iterator, Sequence
 
 import winnow
@@ -10,6 +9,8 @@ from winnow_zodb._serials import tid_before
 from winnow_zodb._site_client import SiteClient
 
 IDS_A_READ = 1000
+# Most reads of the past want one of these, and so need no second list.
+_NEWEST_VERSIONS = 8
 
 
 def read_all(
@@ -28,14 +29,19 @@ def read_all(
 
 def read_as_of(client: winnow.Client, id: int, tid: int) -> tuple[api.StoredObject, int] | None:
     """The object as it was at a TID, and the TID that replaced it, or 0. The TID may be older than
-    the window, so long as the version was not replaced before the window."""
-    with contextlib.suppress(winnow.SnapshotTooOldError):
-        page = client.list_versions(id, before=winnow.Snapshot(tid + 1), limit=1)
-        if page.versions:
-            replaced = page.versions[0].replaced_at
-            at = winnow.Snapshot(replaced - 1 if replaced else page.tid, page.history)
-            if record_in((found := client.get(id, at=at)).data):
-                return found, replaced
+    the window, so long as the version was not replaced before the window.
+
+    It gives None only if the cluster says that it has no such version. A refusal is raised.
+    """
+    # After a takeover or a recovery, an older TID is refused unless it comes with its history.
+    page = client.list_versions(id, limit=_NEWEST_VERSIONS)
+    if page.versions and page.versions[-1].version > tid:
+        page = client.list_versions(id, before=winnow.Snapshot(tid + 1, page.history), limit=1)
+    if version := next((it for it in page.versions if it.version <= tid), None):
+        replaced = version.replaced_at
+        at = winnow.Snapshot(replaced - 1 if replaced else page.tid, page.history)
+        if record_in((found := client.get(id, at=at)).data):
+            return found, replaced
     return None
 
 

@@ -251,11 +251,12 @@ class WinnowStorage(UndoLogCompatible):
         if path := files.find(id, version):
             return str(path)
         record = self._reader.load_serial(id, serial)
-        if record is None or not record.refs:
+        if record is None:
             self._reader.refuse_old_snapshot()
-            for listing in self._listings:  # A copy would take a POSKeyError for "no blob".
+            for listing in self._listings:
                 if listing.is_open:
-                    listing.refuse_if_too_old()
+                    listing.refuse_if_listed(id, serial)
+        if record is None or not record.refs:
             raise POSException.POSKeyError(oid, serial)
         try:
             with self._client.open_blob(record.refs[0]) as content:

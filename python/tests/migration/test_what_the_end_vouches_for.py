@@ -68,3 +68,39 @@ def test_a_second_finish_does_not_vouch_for_a_blob_that_the_first_left_out(
 
         assert "missing-blobs.csv" in move.run("--finish", code=1)
         assert "compared nothing" in move.run("--finish", "--allow-missing-blobs")
+
+
+# ZEO's client only logs what these steps raise.
+FULL_DISK = """
+import errno
+from ZEO.ClientStorage import ClientStorage
+
+step = ClientStorage.%(step)s
+
+def on_a_full_disk(storage, oid, serial, *chunk):
+    if not chunk or b"end" in chunk[0]:
+        raise OSError(errno.ENOSPC, "No space left on device")
+    step(storage, oid, serial, *chunk)
+
+ClientStorage.%(step)s = on_a_full_disk
+"""
+
+
+@pytest.mark.filterwarnings("ignore::ResourceWarning", "ignore::DeprecationWarning")
+def test_a_blob_that_zeo_downloads_in_part_is_neither_copied_nor_missing(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    with Move("zeo", cluster, tmp_path) as move:
+        old, content = move.old(), bytes(200_000) + b"end"
+        old.put(video=Blob(content))
+        old.db.close()
+
+        for step in "receiveBlobChunk", "receiveBlobStart", "receiveBlobStop":
+            fault = FULL_DISK % {"step": step}
+            said = move.run("--finish", "--allow-missing-blobs", code=1, first=fault)
+            assert "could not be downloaded whole" in said
+            assert "No space left" in said
+
+        move.run("--finish")
+        with move.new().root["video"].open() as file:
+            assert file.read() == content

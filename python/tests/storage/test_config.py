@@ -55,3 +55,15 @@ def test_a_folder_that_needs_a_shell_is_refused(databases: Databases, folder: st
 def test_a_wrapper_that_changes_records_is_refused(databases: Databases) -> None:
     with pytest.raises(Unsupported):
         HexStorage(databases.storage())
+
+
+def test_a_token_file_may_have_a_byte_order_mark(databases: Databases, tmp_path: Path) -> None:
+    cluster, file = databases.cluster, tmp_path / "token"
+    lines = f"gateway {cluster.urls[0]}", f"token-file {file}", f"operator-token-file {file}"
+    file.write_text(f"{cluster.token} \r\n", "utf-8-sig")
+    with opened(*lines) as db:
+        Session(db).put(a=1)
+
+    file.write_text(cluster.token, "utf-16")
+    with pytest.raises(ConfigurationError, match=f"{file} must hold one token"):
+        opened(*lines)

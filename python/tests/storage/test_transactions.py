@@ -1,8 +1,10 @@
 """Snapshots, conflicts and two-phase commits."""
 
+import itertools
 import threading
 import time
 from functools import partial
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
@@ -433,3 +435,19 @@ def test_the_size_the_count_and_the_times_are_those_of_the_cluster(databases: Da
 
     assert start <= session.root._p_mtime <= time.time()
     until(lambda: session.db.objectCount() == 31 and session.db.getSize() >= 3_000_000)
+
+
+def test_a_vote_that_outlasts_the_timeout_keeps_the_conflict_that_it_resolved(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    databases.session().put(count=Length(0))
+    slow, other = databases.session(), databases.session()
+    slow.root["count"].change(1)
+    with other.manager:
+        other.root["count"].change(10)
+    hours = itertools.count(step=3600)
+    monkeypatch.setattr("winnow_zodb._commit.time", SimpleNamespace(monotonic=lambda: next(hours)))
+
+    slow.manager.commit()
+
+    assert slow.root["count"]() == 11

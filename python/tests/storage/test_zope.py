@@ -8,6 +8,7 @@ import random
 import re
 import subprocess
 import sys
+import textwrap
 import urllib.parse
 from collections.abc import Iterator
 from datetime import timedelta
@@ -49,12 +50,16 @@ class Site:
         assert self.call("PUT", path, content, "application/octet-stream")[0] == 201
 
 
-@contextlib.contextmanager
-def zope(home: Path, cluster_folder: Path) -> Iterator[Site]:
+def configure(home: Path, cluster_folder: Path) -> None:
     run(PROGRAMS / "mkwsgiinstance", "-d", home, "-u", "admin:secret")
     (section,) = re.findall(r"```\n(%import.*?)```", MANUAL.read_text(), re.DOTALL)
     section = section.replace("/srv/winnow", str(cluster_folder))
     (home / "etc/zope.conf").write_text(f"%define INSTANCE {home}\ninstancehome {home}\n{section}")
+
+
+@contextlib.contextmanager
+def zope(home: Path, cluster_folder: Path) -> Iterator[Site]:
+    configure(home, cluster_folder)
     settings, log = home / "etc/zope.ini", home / "output"
     settings.write_text(settings.read_text().replace("port = 8080", "port = 0"))
     with (
@@ -221,3 +226,128 @@ def test_a_folder_that_a_pause_has_kept_past_the_window_is_restored_by_its_oid(
         assert site.call("GET", "/press/report.bin") == (200, b"annual")
         assert site.call("GET", "/later.bin") == (200, b"later")
         site.submit("/manage_delObjects", {"ids:list": "press"})
+
+
+CONSOLE = """
+import pathlib, transaction
+from OFS.Folder import Folder
+from persistent.mapping import PersistentMapping
+from Products.BTreeFolder2.BTreeFolder2 import BTreeFolder2
+from ZODB.blob import Blob
+from winnow_zodb.trash._command import _start_zope
+app, commit = _start_zope(pathlib.Path("etc/zope.conf")), transaction.commit
+"""
+
+
+def console(home: Path, program: str) -> str:
+    return run(sys.executable, "-c", CONSOLE + textwrap.dedent(program), cwd=home).strip()
+
+
+@pytest.fixture
+def home(databases: Databases, tmp_path: Path) -> Path:
+    configure(tmp_path, databases.cluster.folder)
+    return tmp_path
+
+
+@pytest.mark.parametrize("owner_is_deleted", [False, True])
+def test_a_restore_turns_back_nothing_that_another_item_uses(
+    home: Path, owner_is_deleted: bool
+) -> None:
+    console(
+        home,
+        f"""
+        for name in "alice", "cart":
+            app._setObject(name, Folder(name))
+        account = app.cart.account = PersistentMapping(balance=100)
+        app.alice.accounts = PersistentMapping(main=account)
+        lines = app.cart.lines = PersistentMapping(book=30)
+        commit()
+        account["balance"] -= lines.pop("book")
+        app._delObject("cart")
+        commit()
+        if {owner_is_deleted}:
+            app._delObject("alice")
+            commit()
+        """,
+    )
+
+    said = admin(home, "restore", "/cart")
+
+    assert re.search(r"Not restored: .*/cart: object \d+ \(PersistentMapping\)", said)
+    assert (
+        console(home, "print(app.cart.account, app.cart.lines)") == "{'balance': 70} {'book': 30}"
+    )
+
+
+def test_a_later_write_to_a_blob_or_a_renaming_hides_no_deletion(home: Path) -> None:
+    console(
+        home,
+        """
+        app._setObject("site", BTreeFolder2("site"))
+        app.site._setObject("news", BTreeFolder2("news"))
+        app.site.news._setObject("page", Folder("page"))
+        app.prices = Blob(b"old")
+        commit()
+        app.site.news._delObject("page")
+        commit()
+        news = app.site.news.aq_base
+        app.site._delObject("news")
+        news._setId("archive")
+        app.site._setObject("archive", news)
+        app.site._setObject("news", BTreeFolder2("news"))
+        commit()
+        app.site._setObject("terms", Folder("terms"))
+        with app.prices.open("w") as file:
+            file.write(b"new")
+        commit()
+        """,
+    )
+
+    assert "Restored /site/archive/page" in admin(home, "restore", "/site/news/page")
+
+
+# Just before the first try commits, another connection runs the statement.
+MEDDLED = """
+import sys
+from zope.globalrequest import getRequest
+from winnow_zodb.trash import _command, _restoring
+
+add, tries = _restoring._add, []
+
+def add_amid_a_commit(folder, *rest):
+    assert not any(getRequest() is it for it in tries), "a request was used again"
+    tries.append(getRequest())
+    add(folder, *rest)
+    if len(tries) == 1:
+        with folder._p_jar.db().transaction() as other:
+            app = other.root()["Application"]
+            %s
+
+_restoring._add = add_amid_a_commit
+sys.exit(_command.main())
+"""
+
+
+@pytest.mark.parametrize(
+    ("meanwhile", "verdict"),
+    [
+        ("app.site.press.title = 'edited'", "Restored /site/press/page"),
+        ("app._delObject('site')", "LACKS 1 of its items"),
+    ],
+)
+def test_a_restore_says_what_came_of_it_despite_an_editor(
+    home: Path, meanwhile: str, verdict: str
+) -> None:
+    console(
+        home,
+        """
+        app._setObject("site", Folder("site"))
+        app.site._setObject("press", Folder("press"))
+        app.site.press._setObject("page", Folder("page"))
+        commit()
+        app.site.press._delObject("page")
+        commit()
+        """,
+    )
+
+    assert verdict in admin(home, "restore", "/site/press/page", script=MEDDLED % meanwhile)

@@ -21,6 +21,7 @@ from ZODB.POSException import POSError
 
 import winnow
 from winnow_zodb._paths import local_path
+from winnow_zodb._token_files import token_in
 from winnow_zodb.migrate import MigrationError, _keeper
 from winnow_zodb.migrate._checklist import Checklist, Step
 from winnow_zodb.migrate._deletions import end_leftover_hold, list_deletions
@@ -94,7 +95,7 @@ def _open(source: Path, options: argparse.Namespace) -> contextlib.AbstractConte
 def _connect(options: argparse.Namespace) -> winnow.Client:
     try:
         cluster = json.loads(options.cluster.read_bytes()) if options.cluster else {}
-        token = options.token_file.read_text().strip() if options.token_file else cluster["token"]
+        token = token_in(options.token_file) if options.token_file else cluster["token"]
         return winnow.Client(options.gateway or cluster["gateways"], token, trust=options.trust)
     except (json.JSONDecodeError, KeyError, TypeError):
         raise MigrationError(f"{options.cluster} is not a cluster.json") from None

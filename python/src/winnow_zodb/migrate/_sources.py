@@ -21,6 +21,7 @@ from ZODB.POSException import POSKeyError, StorageError
 from winnow_zodb._serials import id_of, oid_of
 from winnow_zodb.migrate import MigrationError
 from winnow_zodb.migrate._sql_clients import has_clients
+from winnow_zodb.migrate._zeo_downloads import ZeoDownloads
 
 T = TypeVar("T")
 Marks = Iterator[tuple[bytes, bytes]]
@@ -275,10 +276,10 @@ class StorageSource(Source):
 
     def open_blob(self, id: int, serial: int) -> BinaryIO | None:
         try:
-            path = Path(self._storage.loadBlob(oid_of(id), oid_of(serial)))
-            file = path.open("rb")
-        except (POSKeyError, FileNotFoundError):
+            path = self._load_blob(id, serial)
+        except POSKeyError:
             return None
+        file = path.open("rb")
         if self._downloads_blobs:
             path.unlink()
         return file
@@ -286,6 +287,9 @@ class StorageSource(Source):
     def blob_stamp(self, id: int, serial: int) -> str:
         """One that the server keeps changes only in a transaction."""
         return "" if self._downloads_blobs else super().blob_stamp(id, serial)
+
+    def _load_blob(self, id: int, serial: int) -> Path:
+        return Path(self._storage.loadBlob(oid_of(id), oid_of(serial)))
 
     def _site_storage(self) -> Any:
         return self._storage
@@ -298,11 +302,18 @@ class StorageSource(Source):
 class ZeoSource(StorageSource):
     tells_changes = False
 
+    def __init__(self, storage: Any, name: str, downloads_blobs: bool) -> None:
+        super().__init__(storage, name, downloads_blobs)
+        self._downloads = ZeoDownloads(storage)
+
     def changed_since(self, marks: Marks) -> Iterator[int]:
         raise CannotTellError("a ZEO server cannot list what has changed, as its Data.fs can")
 
     def is_open_elsewhere(self) -> bool:
         return _lasts(lambda: self._storage.server_status()["connections"] > 1)
+
+    def _load_blob(self, id: int, serial: int) -> Path:
+        return self._downloads.load(oid_of(id), oid_of(serial))
 
     def _pack_took_last(self) -> bool:
         """A running server goes on naming its last transaction after a pack has dropped it."""

@@ -62,18 +62,26 @@ def _start_zope(config: Path) -> Any:
         import Zope2
         from AccessControl.SecurityManagement import newSecurityManager
         from AccessControl.users import system
-        from Testing.makerequest import makerequest
-        from zope.globalrequest import setRequest
         from Zope2.Startup.run import make_wsgi_app
     except ImportError:
         raise TrashError("Zope is not installed here; use the site's own Python") from None
     make_wsgi_app({}, str(config))
-    app = makerequest(Zope2.app())
+    app = Zope2.app()
     if not isinstance(app._p_jar.db().storage, WinnowStorage):
         raise TrashError(f"the main database of {config} is not a <winnow> storage")
+    newSecurityManager(None, system)
+    return _in_new_request(app)
+
+
+def _in_new_request(app: Any) -> Any:
+    """Plone caches what it has read in the request, which an abort does not empty."""
+    from Acquisition import aq_base
+    from Testing.makerequest import makerequest
+    from zope.globalrequest import setRequest
+
+    app = makerequest(aq_base(app))
     app.REQUEST["PARENTS"] = [app]
     setRequest(app.REQUEST)
-    newSecurityManager(None, system)
     return app
 
 
@@ -87,28 +95,37 @@ def _list(app: Any, client: winnow.Client, _: argparse.Namespace) -> None:
 
 
 def _restore(app: Any, client: winnow.Client, options: argparse.Namespace) -> None:
-    from winnow_zodb.trash._restoring import link, path_of, restore
-    from winnow_zodb.trash._tree import descendants
+    from winnow_zodb.trash._restoring import check, link, path_of, restore
+    from winnow_zodb.trash._tree import descendants, id_of_item
 
     path = "/" + options.path.strip("/")
     for attempt in transaction.manager.attempts(5):
         with attempt as current:
+            app = _in_new_request(app)
             if options.oid is None:
                 item, missed = restore(app, client, _find(app, client, path, options.tid))
             else:
                 item, missed = link(app, path, options.oid)
             current.user = f"{_NAME} {getpass.getuser()}"
             current.note(f"Restored {path}")
-            inside = len(list(descendants(item))) - 1
-            items = "1 item" if inside == 1 else f"{inside} items"
+            ids = [id_of_item(it) for it in descendants(item)]
+            items = "1 item" if len(ids) == 2 else f"{len(ids) - 1} items"
             said = f"Restored {path_of(item)}, with {items} in it."
-    print(_plain(said))
-    for thing in missed:
-        print(_plain(f"Not restored: {thing}."))
+    try:
+        check(app, ids)
+        print(_plain(said))
+    except POSError as error:
+        raise TrashError(
+            f"the restore was committed, but it is NOT KNOWN whether the site has it all: {error}"
+        ) from error
+    finally:
+        for thing in missed:
+            print(_plain(f"Not restored: {thing}."))
 
 
 def _find(app: Any, client: winnow.Client, path: str, tid: int | None) -> Any:
     from winnow_zodb.trash._deletions import deletions
+    from winnow_zodb.trash._restoring import exists
 
     hint = f"'{_NAME} trash' lists the deletions"
     for it in deletions(app, client):
@@ -116,6 +133,8 @@ def _find(app: Any, client: winnow.Client, path: str, tid: int | None) -> Any:
             return it
         if path.startswith(it.path + "/"):
             hint = f"if it was in {it.path} when that was deleted, restore that"
+    if exists(app, path):
+        hint = "the site has an item there"
     raise TrashError(f"the trash has no such deletion of {path}; {hint}")
 
 

@@ -5,15 +5,16 @@ what was deleted.
 """
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import transaction
-from ZODB.POSException import POSKeyError
+from ZODB.POSException import POSKeyError, ReadConflictError
 
 import winnow
 from winnow_zodb._bodies import record_in
 from winnow_zodb._history import transactions
+from winnow_zodb._pickles import references
 from winnow_zodb._reads import read_all
 from winnow_zodb._serials import oid_of, serial_of
 from winnow_zodb.trash._tree import Tree, children, id_of_item
@@ -26,44 +27,68 @@ class Deletion(NamedTuple):
     tid: int
     user: str
     written: Sequence[int]
+    before: winnow.Snapshot
+    items: Collection[int]
+    """All that the site has had since then, until the search goes further back."""
 
 
 def opened_before(db: Any, tid: int) -> contextlib.closing[Any]:
     return contextlib.closing(db.open(transaction.TransactionManager(), before=serial_of(tid)))
 
 
+def has_left_the_window(client: winnow.Client, tid: int) -> bool:
+    """Whether what this commit replaced may have gone, so that the past seems to lack objects."""
+    return tid <= client.list_versions(winnow.ROOT, limit=1).oldest_snapshot
+
+
 def deletions(app: Any, client: winnow.Client) -> Iterator[Deletion]:
     """Newest first. What was only moved, or has come back, is left out."""
     connection, tree = app._p_jar, Tree(app)
+    history = client.read([]).history
     for entry in transactions(client):
         tid = int(entry["id"])
         if not connection._storage._reader.shows(tid):  # It is newer than the tree.
             continue
+        before = winnow.Snapshot(tid - 1, history)
         try:
-            written = client.changes(winnow.Snapshot(tid - 1), limit=1).commits[0].written
+            written = client.changes(before, limit=1).commits[0].written
             folders = {tree.counters[id] for id in written if id in tree.counters}
-            if not (folders and _removes(connection, client, tid, written, tree)):
+            if not (folders and _removes(connection, client, before, written, tree)):
                 continue
             gone = _step_back(connection.db(), tid, folders, tree)
-        except winnow.SnapshotTooOldError:
+        except (winnow.SnapshotTooOldError, ReadConflictError):
+            if not has_left_the_window(client, tid):
+                raise
             return
         user = entry["user_name"].decode(errors="replace").strip()
         found = [
-            Deletion(tree.path(item), item, folder, tid, user, written) for item, folder in gone
+            Deletion(tree.path(item), item, folder, tid, user, written, before, tree.places)
+            for item, folder in gone
         ]
         yield from sorted(found)
 
 
 def _removes(
-    connection: Any, client: winnow.Client, tid: int, ids: Sequence[int], tree: Tree
+    connection: Any, client: winnow.Client, before: winnow.Snapshot, ids: Sequence[int], tree: Tree
 ) -> bool:
-    """Whether it may have taken a name out of a folder. It spares most commits the comparison."""
-    before, after = (read_all(client, ids, winnow.Snapshot(it)) for it in (tid - 1, tid))
-    for old, new in zip(before, after, strict=True):
+    """Whether the commit after that snapshot may have taken a name out of a folder. It spares most
+    commits the comparison."""
+    after = winnow.Snapshot(before.tid + 1, before.history)
+    counted = {tree.counters[id] for id in ids if id in tree.counters}
+    for old, new in zip(*(read_all(client, ids, it) for it in (before, after)), strict=True):
+        if not (record := record_in(old.data)):
+            continue
+        # A renaming drops no reference. It writes the item, or leaves the count as it was.
         is_plain_folder = tree.counters.get(old.id) == old.id
-        if is_plain_folder or (old.id in tree.counters and record_in(old.data) == new.data):
-            return True  # A renaming drops no reference, and leaves the count as it was.
-        for id in set(old.refs).difference(new.refs):
+        is_in_counted_folder = old.id in tree.places and tree.places[old.id][0] in counted
+        if (
+            is_plain_folder
+            or is_in_counted_folder
+            or (old.id in tree.counters and record == new.data)
+        ):
+            return True
+        # A blob's content is among its references, but is no record.
+        for id in set(references(record)).difference(new.refs):
             with contextlib.suppress(POSKeyError):
                 if hasattr(type(connection.get(oid_of(id))), "getPhysicalPath"):
                     return True

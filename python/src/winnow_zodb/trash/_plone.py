@@ -3,14 +3,20 @@
 Plone is too large for the tests. `benchmarks/plone_trash.py` checks this file against a real site.
 """
 
+import itertools
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
-from Acquisition import aq_base, aq_parent
+from Acquisition import aq_base, aq_chain, aq_parent
+from plone.app.contentrules.rule import insert_assignment
 from plone.app.linkintegrity.handlers import modifiedContent
 from plone.app.linkintegrity.utils import referencedRelationship
 from plone.app.redirector.interfaces import IRedirectionStorage
 from plone.base.interfaces import IPloneSiteRoot
+from plone.contentrules.engine.assignments import KEY as RULES_KEY
+from plone.contentrules.engine.interfaces import IRuleStorage
+from Products.CMFCore.indexing import processQueue
+from z3c.relationfield.interfaces import IRelationValue
 from zc.relation.interfaces import ICatalog
 from zope.component import getGlobalSiteManager
 from zope.intid.interfaces import IIntIds
@@ -36,7 +42,9 @@ class _Site:
     def __init__(self, site: Any) -> None:
         utility = site.getSiteManager().getUtility
         self.intids, self.relations = utility(IIntIds), utility(ICatalog)
+        self.rules = site.getSiteManager().queryUtility(IRuleStorage)
         self.redirects = utility(IRedirectionStorage)
+        self.catalog = site.portal_catalog
         self.histories = getattr(site, "portal_historiesstorage", None)
 
 
@@ -47,7 +55,7 @@ class Plone:
 
     @classmethod
     def around(cls, folder: Any, old_folder: Any) -> "Plone | None":
-        chains = folder.aq_chain, old_folder.aq_chain
+        chains = aq_chain(folder), aq_chain(old_folder)
         sites = [next(filter(IPloneSiteRoot.providedBy, it), None) for it in chains]
         return None if any(it is None for it in sites) else cls(*sites)
 
@@ -62,6 +70,11 @@ class Plone:
                 )
                 for top in tool._getShadowHistory(uid()), versions:
                     yield id_of_item(top), f"the history of {path_of(item)}"
+
+    def mends(self, part: Any) -> bool:
+        """The intids go on referring to a relation, so it counts as shared. `after_adding` restores
+        each one, or names it."""
+        return bool(IRelationValue.providedBy(part))
 
     def before_adding(self, pairs: Pairs) -> None:
         """Relations name an item by its intid, so it gets the same one."""
@@ -92,7 +105,32 @@ class Plone:
         was, now = (getattr(aq_base(aq_parent(it)), "default_page", "") for it in (old, item))
         if was == old.getId() and not now:
             aq_parent(item).setDefaultPage(was)
-        return missed
+        for _, it in pairs:
+            self._restore_rules(it)
+        return missed + list(self._restore_entries(old, item))
+
+    def _restore_entries(self, old: Any, item: Any) -> Iterator[str]:
+        """The catalog also lists things that are no items and get no event, such as comments."""
+        processQueue()
+        then, now = (it.catalog._catalog.uids for it in (self._then, self._now))
+        start = path_of(old) + "/"
+        for was in itertools.takewhile(lambda it: it.startswith(start), then.keys(start)):
+            below = was.removeprefix(start)
+            path = f"{path_of(item)}/{below}"
+            if path not in now:
+                found = item.unrestrictedTraverse(below, None)
+                if path_of(found) == path:  # Acquisition may find something else by that name.
+                    self._now.catalog.catalog_object(found, path)
+                else:
+                    yield f"the catalog's entry for {path}"
+
+    def _restore_rules(self, item: Any) -> None:
+        """Each content rule lists the paths at which it is assigned."""
+        annotations = getattr(aq_base(item), "__annotations__", {})
+        rules = self._now.rules
+        for name in annotations.get(RULES_KEY, ()):
+            if rules is not None and name in rules:
+                insert_assignment(rules[name], path_of(item))
 
     def _restore_redirects(self, old: Any, item: Any) -> Iterator[str]:
         then, now = self._then.redirects, self._now.redirects

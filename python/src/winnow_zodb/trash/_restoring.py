@@ -4,8 +4,9 @@ An undo would fail, because nearly every later edit changes the same catalog. So
 earlier state and is added again, and Zope's events index it. `_plone` then mends what those miss.
 """
 
+import contextlib
 import importlib.util
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from Acquisition import aq_base
@@ -16,7 +17,7 @@ from zope.component.interfaces import ISite
 import winnow
 from winnow_zodb._serials import oid_of
 from winnow_zodb.trash import TrashError
-from winnow_zodb.trash._deletions import Deletion, opened_before
+from winnow_zodb.trash._deletions import Deletion, has_left_the_window, opened_before
 from winnow_zodb.trash._reverting import revert
 from winnow_zodb.trash._tree import Tree, children, descendants, id_of_item
 
@@ -34,10 +35,11 @@ def restore(app: Any, client: winnow.Client, deletion: Deletion) -> tuple[Any, l
         plone = _plone_of(folder, old_folder)
         tops = {id: f"the earlier state of {path_of(it)}" for id, it in old.items()}
         tops.update(plone.histories(old.values()) if plone else {})
-        others = {0, id_of_item(app), *live.places, *_registries(folder)}
         own = {id: thing for id, thing in tops.items() if id not in live.places}
-        changed = revert(app._p_jar, client, deletion, own, others)
-        missed = [f"{thing}, which has changed since" for thing in changed]
+        # Another deleted item may be restored too, so it counts as a user of what it refers to.
+        others = {0, id_of_item(app), *deletion.items, *_registries(folder)} - own.keys()
+        mends = plone.mends if plone else lambda _: False
+        missed = revert(app._p_jar, client, deletion, own, others, mends)
         missed += _leave_out_the_moved(item, live)
         pairs = [(old.get(id_of_item(it), it), it) for it in descendants(item)]
         if plone:
@@ -46,6 +48,8 @@ def restore(app: Any, client: winnow.Client, deletion: Deletion) -> tuple[Any, l
         _put_in_order(folder, old_folder, name)
         if plone:
             missed += plone.after_adding(pairs)
+    if has_left_the_window(client, deletion.tid):
+        raise TrashError("nothing was restored: the deletion has just left the window; use --oid")
     return item, missed
 
 
@@ -57,6 +61,23 @@ def link(app: Any, path: str, id: int) -> tuple[Any, list[str]]:
     missed = _leave_out_the_moved(item, live)
     _add(folder, name, item)
     return item, [*missed, "its place in the order, and Plone's dates, history, comments and links"]
+
+
+def check(app: Any, ids: Iterable[int]) -> None:
+    """After the commit. Deleting the folder above an item writes only that folder's parent, so
+    it does not conflict with the item's return."""
+    places = Tree(app).places
+    if gone := [id for id in ids if id not in places]:
+        raise TrashError(
+            f"the restore was committed, but the site LACKS {len(gone)} of its items, since they"
+            " or a folder above them were deleted meanwhile. Restore that deletion too"
+        )
+
+
+def exists(app: Any, path: str) -> bool:
+    with contextlib.suppress(TrashError):
+        return _at(app, path) is not None
+    return False
 
 
 def path_of(item: Any) -> str:
