@@ -8,6 +8,7 @@ reaches every migrated object, until the operator releases them.
 
 import winnow
 from winnow import api
+from winnow._attachments import is_manifest
 from winnow_zodb._serials import as_migrated, serial_of
 
 MARKER = b"zodb-migration/1 "
@@ -30,6 +31,12 @@ def record_in(body: bytes) -> bytes:
     if has_serial(body):
         return body[:-16]
     return b"" if body.startswith(MARKER) else body
+
+
+def is_record(body: bytes) -> bool:
+    """The others are parts of blobs, targets of dangling references, and a migration's own."""
+    record = record_in(body)
+    return bool(record) and not (is_manifest(record) or record.startswith(KEEPER))
 
 
 def serial_in(body: bytes, version: int, original_version: int) -> bytes:

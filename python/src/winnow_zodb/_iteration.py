@@ -19,7 +19,7 @@ from ZODB.POSException import StorageError
 import winnow
 from winnow import api
 from winnow._attachments import is_manifest
-from winnow_zodb._bodies import KEEPER, record_and_serial
+from winnow_zodb._bodies import is_record, record_and_serial
 from winnow_zodb._errors import translated
 from winnow_zodb._reads import IDS_A_READ, read_all
 from winnow_zodb._serials import oid_of
@@ -143,9 +143,7 @@ class Listing:
 
 
 def _serial_if_record(stored: api.StoredObject) -> bytes | None:
-    """The others are parts of blobs, targets of dangling references, and a migration's own."""
-    record, serial = record_and_serial(stored)
-    return serial if record and not (is_manifest(record) or record.startswith(KEEPER)) else None
+    return record_and_serial(stored)[1] if is_record(stored.data) else None
 
 
 class Transaction(TransactionRecord):

@@ -351,3 +351,23 @@ def test_a_restore_says_what_came_of_it_despite_an_editor(
     )
 
     assert verdict in admin(home, "restore", "/site/press/page", script=MEDDLED % meanwhile)
+
+
+def test_any_object_of_a_deleted_folder_leads_to_it(databases: Databases, home: Path) -> None:
+    blob = console(
+        home,
+        """
+        app._setObject("archive", Folder("archive"))
+        app.archive._setObject("news", BTreeFolder2("news"))
+        blob = app.archive.news.file = Blob(b"no pickle")
+        commit()
+        app._delObject("archive")
+        commit()
+        print(int.from_bytes(blob._p_oid, "big"))
+        """,
+    )
+    manifest = databases.client.get(int(blob)).refs[0]
+    chunk = databases.client.get(manifest).refs[0]
+
+    assert "nor a deleted item above" in admin(home, "restore", "/other", f"--oid={chunk}")
+    assert "/archive, with 1 item" in admin(home, "restore", "/archive", f"--oid={chunk}")

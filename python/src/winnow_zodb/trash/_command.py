@@ -51,7 +51,7 @@ def _parse(arguments: Sequence[str] | None) -> argparse.Namespace:
     which = restore.add_mutually_exclusive_group()
     which.add_argument("--tid", type=int, help="an earlier deletion at that path")
     which.add_argument(
-        "--oid", type=int, help="the TOP in 'winnow preview', if the deletion has left the window"
+        "--oid", type=int, help="a TOP in 'winnow preview', if the deletion has left the window"
     )
     return parser.parse_args(arguments)
 
@@ -105,7 +105,7 @@ def _restore(app: Any, client: winnow.Client, options: argparse.Namespace) -> No
             if options.oid is None:
                 item, missed = restore(app, client, _find(app, client, path, options.tid))
             else:
-                item, missed = link(app, path, options.oid)
+                item, missed = link(app, client, path, options.oid)
             current.user = f"{_NAME} {getpass.getuser()}"
             current.note(f"Restored {path}")
             ids = [id_of_item(it) for it in descendants(item)]
@@ -127,7 +127,7 @@ def _find(app: Any, client: winnow.Client, path: str, tid: int | None) -> Any:
     from winnow_zodb.trash._deletions import deletions
     from winnow_zodb.trash._restoring import exists
 
-    hint = f"'{_NAME} trash' lists the deletions"
+    hint = f"'{_NAME} trash' lists the window's deletions, and an older one needs --oid"
     for it in deletions(app, client):
         if path in (it.path, _plain(it.path)) and tid in (None, it.tid):
             return it

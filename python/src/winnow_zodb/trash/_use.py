@@ -31,7 +31,7 @@ class SiteUse:
             id = unread.popleft()
             if id in self._tops or self._known.get(id) is False:
                 continue
-            for parent in self._referrers(id):
+            for parent in referrers(self._client, id, self._since):
                 if parent in self._live or self._known.get(parent):
                     while not self._known.get(id):
                         self._known[id], id = True, below[id]
@@ -42,20 +42,22 @@ class SiteUse:
         self._known.update(dict.fromkeys(below, False))
         return False
 
-    def _referrers(self, id: int) -> Iterator[int]:
-        after = None
-        while True:
-            try:
-                page = self._client.referrers(id, after=after, limit=_REFERRERS_A_PAGE)
-            except winnow.UnavailableError as error:
-                raise TrashError(
-                    "nothing was restored, since only the index tells what the site still uses."
-                    f" Pause reclaiming, and try again when the collectors answer: {error}"
-                ) from error
-            if page.analysed_tid < self._since:  # It may lack a new reference.
-                time.sleep(_POLL_SECONDS)
-                continue
-            yield from page.referrers
-            if len(page.referrers) < _REFERRERS_A_PAGE:
-                return
-            after = page.referrers[-1]
+
+def referrers(client: winnow.Client, id: int, since: int) -> Iterator[int]:
+    """With every reference that was made through that TID."""
+    after = None
+    while True:
+        try:
+            page = client.referrers(id, after=after, limit=_REFERRERS_A_PAGE)
+        except winnow.UnavailableError as error:
+            raise TrashError(
+                "nothing was restored, since only the index tells what refers to an object."
+                f" Pause reclaiming, and try again when the collectors answer: {error}"
+            ) from error
+        if page.analysed_tid < since:
+            time.sleep(_POLL_SECONDS)
+            continue
+        yield from page.referrers
+        if len(page.referrers) < _REFERRERS_A_PAGE:
+            return
+        after = page.referrers[-1]

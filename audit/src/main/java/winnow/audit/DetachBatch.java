@@ -15,8 +15,8 @@ import winnow.model.message.MarkCalls.Part;
 
 /** The former detaches that one verdict of a build marks. */
 final class DetachBatch {
-  /** Past so many groups of one commit, one top stands for several. */
-  static final int MOST_GROUPS = 128;
+  /** Past so many groups of one commit, one top stands for several, as in the judge's verdicts. */
+  static final int MOST_GROUPS = 256;
 
   /** A large detach may take as much work as so many groups of small ones. */
   private static final int GROUPS_AS_A_LARGE_DETACH = 256;

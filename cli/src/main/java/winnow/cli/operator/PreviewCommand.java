@@ -91,9 +91,11 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
   }
 
   private static void print(PreviewReply reply, Screen screen) {
+    boolean mayBeMerged = reply.getSubtreesList().stream().anyMatch(PreviewCommand::mayBeSeveral);
     screen.line(
-        "Detached subtrees that wait: %s, with %s and %s."
+        "Detached subtrees that wait: %s%s, with %s and %s."
             .formatted(
+                mayBeMerged ? "at least " : "",
                 Figures.count(reply.getTotalSubtrees()),
                 Figures.objects(reply.getTotalObjects()),
                 Figures.bytes(reply.getTotalBytes())));
@@ -116,12 +118,21 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
     if (rows.size() <= reply.getSubtreesCount()) {
       screen.line("These are the largest " + ROWS_A_COMMIT + " of each commit; --json lists all.");
     }
+    if (mayBeMerged) {
+      screen.line(
+          "A row with a + may add up SEVERAL subtrees, of which its TOP keeps only one. 'winnow relink --commit' with its DETACHED BY keeps them all, and --id finds the commit of any object.");
+    }
     if (rows.size() > 1) {
       screen.line("'winnow explain TOP' says how to get one back.");
     }
     if (!reply.getNextPage().isEmpty()) {
       screen.line("For further detaches, repeat with --page " + reply.getNextPage());
     }
+  }
+
+  /** Past 256 tops of one commit, or of all that a rebuild has found, they share rows. */
+  private static boolean mayBeSeveral(Subtree subtree) {
+    return subtree.getCounted() && subtree.getTops() != 1;
   }
 
   private static List<String> row(Subtree subtree) {
@@ -135,7 +146,7 @@ public final class PreviewCommand extends ClusterCommand implements Reading {
         subtree.getDetachedBy() == 0
             ? subtree.getMark() + " (a rebuild's)"
             : Long.toString(subtree.getDetachedBy()),
-        parent(subtree),
+        parent(subtree) + (mayBeSeveral(subtree) ? " +" : ""),
         subtree.getAuthor(),
         subtree.getNote());
   }

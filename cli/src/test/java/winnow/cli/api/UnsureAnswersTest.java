@@ -43,6 +43,7 @@ class UnsureAnswersTest {
 
   private final List<String> calls = new CopyOnWriteArrayList<>();
   private final Queue<StatusReply> statuses = new ConcurrentLinkedQueue<>();
+  private final List<PreviewReply.Subtree> rows = new CopyOnWriteArrayList<>();
   private volatile boolean previewIsComplete;
 
   private final Server gateway =
@@ -78,6 +79,19 @@ class UnsureAnswersTest {
 
     assertThat(output.exitCode()).isOne();
     assertThat(output.err()).contains("not known", "--yes");
+  }
+
+  @Test
+  void aPreviewSaysWhichRowsMayAddUpSeveralSubtrees() {
+    var row = PreviewReply.Subtree.newBuilder().setCounted(true).setTop(70).setMark(500);
+    rows.add(row.setTops(1).build());
+    assertThat(winnow("preview").out()).doesNotContain("at least", "+");
+
+    rows.add(row.setTop(71).setTops(0).build());
+    assertThat(winnow("preview").out())
+        .contains("wait: at least", "SEVERAL subtrees", "relink --commit")
+        .containsPattern("71 .* \\+")
+        .doesNotContainPattern("70 .* \\+");
   }
 
   /** The ledger refuses the order if the window was set after its ticket was made. */
@@ -149,7 +163,9 @@ class UnsureAnswersTest {
     @Override
     public void preview(PreviewRequest request, StreamObserver<PreviewReply> observer) {
       calls.add("preview");
-      answer(observer, PreviewReply.newBuilder().setComplete(previewIsComplete).build());
+      answer(
+          observer,
+          PreviewReply.newBuilder().setComplete(previewIsComplete).addAllSubtrees(rows).build());
     }
 
     @Override

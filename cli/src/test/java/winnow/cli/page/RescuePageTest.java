@@ -131,7 +131,7 @@ class RescuePageTest extends OperatorsPage {
     assertThat(page.textOf("effects")).contains("with 2 more");
     page.click("#close");
 
-    page.awaitText("trash", Long.toString(subfolder));
+    page.awaitText("trash", "3 3.0 KiB");
     ask("undo", commit);
     page.awaitText("confirm", "Link again");
     confirm("hangs from object");

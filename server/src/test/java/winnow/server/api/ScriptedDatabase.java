@@ -91,7 +91,7 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
   private volatile Promise<Boolean> bodiesGate = Promise.of(true);
   private volatile Runnable afterRead = () -> {};
   private long nextId = Ids.FIRST;
-  private long tid = 1;
+  public long tid = 1;
 
   static Status status(
       long lagMs,

@@ -18,9 +18,13 @@ import winnow.v1.ExplainReply;
 /** The index's explanations as the API gives them, with what the ledger adds. */
 final class Explanations {
   private static final int MAX_PATH = 1_000;
+  private static final long SLACK_MS = 10_000;
 
   private final Database database;
   private final Status status;
+
+  /** Where the log ends, or 0 until that is needed. */
+  private long position;
 
   /** In a fiber, as are all its methods. */
   Explanations(Database database) {
@@ -180,10 +184,20 @@ final class Explanations {
         .max(Comparator.comparingLong(Status.Hold::remainingMs));
   }
 
-  /** A TID is no time of day: once a leader's clock has been ahead, TIDs stay ahead. */
+  /**
+   * A TID is no time of day: once a leader's clock has been ahead, TIDs stay ahead. The age is by
+   * the windows' clock instead. That stands still in an outage, which shows as a jump of the TIDs.
+   */
   private String moment(long tid) {
     LedgerCalls.Age age = database.age(tid);
-    return tid + (age.known() ? " (about " + span(age.ageMs()) + " ago)" : " (before the upgrade)");
+    if (!age.known()) {
+      return tid + " (before the upgrade)";
+    }
+    if (position == 0) {
+      position = database.newTicket().position();
+    }
+    boolean hasJumped = (position - tid) / 1000 > age.ageMs() + age.ageMs() / 10 + SLACK_MS;
+    return "%d (%s %s ago)".formatted(tid, hasJumped ? "at least" : "about", span(age.ageMs()));
   }
 
   private static String span(long millis) {

@@ -50,9 +50,13 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
         commits.add(found.mark());
       }
     } else {
-      // Most of a token's commits detach nothing.
+      // Most of a token's commits detach nothing, so those that dropped a reference come first.
       var drops = new ActivityCalls.Filter(filter.author(), Kind.DROP, filter.parents());
       isWhole = collect(database, drops, selection.since(), Long.MAX_VALUE, commits);
+      // The others may have created objects without a link, which have no former parent.
+      if (isWhole && filter.parents().length == 0) {
+        isWhole = collect(database, filter, selection.since(), Long.MAX_VALUE, commits);
+      }
     }
     // No commit has this TID, and with none at all the whole trash would be listed.
     commits.add(1);

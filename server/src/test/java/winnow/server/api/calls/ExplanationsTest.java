@@ -26,4 +26,15 @@ class ExplanationsTest {
         .doesNotContain("commit");
     assertThat(explanations.explain(8).getSummary()).contains("last use in commit 500");
   }
+
+  @Test
+  void anAgeThatMayLeaveOutAnOutageIsGivenAsALeastOne() {
+    var found = new Explanation(Fate.DETACHED, new long[] {7}, Detachment.unknown(7, 500), 500, 0);
+    database.explanations = Map.of(7L, found);
+    assertThat(new Explanations(database).explain(7).getSummary()).contains("(about 0 s ago)");
+
+    database.tid = 150_000_000;
+
+    assertThat(new Explanations(database).explain(7).getSummary()).contains("(at least 0 s ago)");
+  }
 }

@@ -66,6 +66,16 @@ class PreviewsTest {
   }
 
   @Test
+  void aSearchByNameFindsAnUploadThatWasNeverLinked() {
+    var how = new Detachment(Cause.NEVER_LINKED, 71, 0, 501);
+    database.subtrees = List.of(new Subtree(how, 10, 1, 501, true, 501, 1, true, 0));
+    database.log = List.of(new Activity(501, "ann", "", 10, 0, 0, new long[0]));
+
+    assertThat(search(PreviewRequest.newBuilder().setAuthor("ann")).getTotalObjects())
+        .isEqualTo(10);
+  }
+
+  @Test
   void aSearchIsIncompleteIfTheTrashReachesBackFurtherThanTheLog() {
     database.log = List.of(new Activity(501, "ann", "", 1, 1, 1, new long[] {61}));
     for (var request :

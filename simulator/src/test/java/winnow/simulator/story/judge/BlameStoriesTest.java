@@ -71,6 +71,16 @@ class BlameStoriesTest extends SweepLimitStories {
   }
 
   @Test
+  void aRebuildGivesAsManySubtreesTheirOwnRowsAsTheJudgeWould() {
+    story.order(new Order.Pause("checking"));
+    long[] folder = story.folder(256, 1);
+
+    story.forgetInARebuild(() -> empty(folder));
+
+    assertThat(rows()).hasSize(256).extracting(Subtree::objects).containsOnly(1L);
+  }
+
+  @Test
   void theOldestOfThousandsOfDueTopsKeepsItsCommitThroughARebuild() {
     Story wide = wideStory();
     long oldest = wide.child(ROOT);
