@@ -20,3 +20,10 @@ It showed 220 subtrees as 110, with every size wrong, and gave no sign. Whoever 
 | A search by token missed an unlinked upload that showed that token | It looked only at the token's commits that dropped a reference. It now goes on to the others. For a token with over 10,000 commits in the period it says that the list is incomplete | `PreviewsTest` |
 | After an outage of 145 s, a commit of 150 s ago was "about 3 s ago" | Ages are by the windows' clock, which stands still without a leader. Where the TIDs have run further than that clock, the age is given as "at least". The TIDs cannot replace it, since a fast clock makes them jump too | `ExplanationsTest` |
 | After a pause, `winnow-zodb restore --oid` refused every `TOP` of a large Plone folder | Each row is named after its lowest id, which need not be the folder. The command now walks up from any object of the deletion to the item of that name | `test_any_object_of_a_deleted_folder_leads_to_it` |
+
+## Two on the page
+
+| how it showed | cause and fix | test |
+| --- | --- | --- |
+| Explain kept an old answer while the collectors were down | The next call can take a minute to fail. After 8 s the page takes the answer away | `StaleListPageTest` |
+| A conflict in "Put the references back" was a dead end | Only a whole undo was planned again. Now both are | `OutcomePageTest` |

@@ -69,7 +69,10 @@ export function undo(commit, row) {
       act: (ticket) =>
         api.undo({ ...request, skipConflicts: plan.skipped.length > 0 }, ticket).then(
           (undone) => outcome(true, plan, undone),
-          (error) => (api.is(error, "SNAPSHOT_TOO_OLD") ? newParent(error) : Promise.reject(error)),
+          (error) => {
+            if (api.is(error, "CONFLICT")) return justLinks(obstacle).catch(newParent);
+            return api.is(error, "SNAPSHOT_TOO_OLD") ? newParent(error) : Promise.reject(error);
+          },
         ),
     };
   }

@@ -4,6 +4,8 @@ import * as api from "./api.js";
 import { button, byId, count, element, input, onPress, reason, signature, update } from "./text.js";
 
 const AGAIN_MS = 2000;
+const OLD_MS = 8000;
+const OUT_OF_DATE = "The last answer may be out of date, and no new one has come yet.";
 /** A folded path keeps so many steps at each end. */
 const END_STEPS = 3;
 
@@ -49,7 +51,9 @@ function explain(id) {
  */
 async function keepExplaining(id, question) {
   if (question !== newestQuestion) return;
+  const silence = setTimeout(() => question === newestQuestion && shown.fate && show(saying(OUT_OF_DATE)), OLD_MS);
   const answer = await api.explain(id).catch((error) => saying(reason(error)));
+  clearTimeout(silence);
   if (question !== newestQuestion) return;
 
   show(answer);

@@ -109,6 +109,22 @@ class OutcomePageTest extends OperatorsPage {
         .containsExactly(children.getFirst(), children.getLast());
   }
 
+  @Test
+  void anUndoOfLinksThatMeetsAConflictIsPlannedAgain() {
+    long parent = folder(0, 1);
+    List<Long> children = List.of(folder(parent, 1), folder(parent, 1));
+    long commit = client.update(it -> it.write(parent, List.of(), ByteString.EMPTY));
+    client.update(it -> it.write(parent, List.of(), ByteString.copyFromUtf8("edited")));
+    ask("undo", commit);
+    page.awaitText("confirm", "Put the references back");
+
+    deleteAgain(parent, children.getFirst());
+    confirm("Left out, because later commits");
+    confirm("Only some references are back");
+
+    assertThat(client.read(parent).getRefsList()).containsExactly(children.getLast());
+  }
+
   private void deleteAgain(long parent, long child) {
     client.operator().relink(child, parent);
     detach(parent, child);

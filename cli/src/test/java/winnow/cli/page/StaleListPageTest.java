@@ -59,6 +59,17 @@ class StaleListPageTest extends OperatorsPage {
   }
 
   @Test
+  void anExplanationThatCannotBeRenewedIsTakenAway() {
+    page.type("object", Long.toString(folder(0, 1)));
+    page.awaitText("explanation", "is reachable");
+
+    page.beforeFetch("if (url.endsWith('/explain')) await new Promise(() => {});");
+
+    page.awaitText("explanation", "may be out of date");
+    assertThat(page.textOf("explanation")).doesNotContain("is reachable");
+  }
+
+  @Test
   void whereBodiesHoldIdsNoRelinkIsAdvised() {
     long folder = folder(0, 2);
     client.declareBodiesHoldIds();
