@@ -64,7 +64,10 @@ class NamedTokensTest {
     assertThat(statuses("commit", COMMIT)).containsExactly(403, 403, 200, 200);
     assertThat(statuses("pause", "{}")).containsExactly(403, 403, 403, 200);
     assertThat(statuses("list-tokens", "{}")).containsExactly(403, 403, 403, 200);
-    for (String call : List.of("prepare", "stage", "finish", "abort", "keep", "declare")) {
+    assertThat(statuses("declare", "{}")).containsExactly(403, 200, 200, 200);
+    assertThat(statuses("declare", "{\"bodiesHoldIds\": true}"))
+        .containsExactly(403, 403, 200, 200);
+    for (String call : List.of("prepare", "stage", "finish", "abort", "keep")) {
       assertThat(send("report", call, "{}").status()).as(call).isEqualTo(403);
     }
     var pipe = stub("report").pipe();
