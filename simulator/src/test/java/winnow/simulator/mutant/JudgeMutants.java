@@ -266,6 +266,16 @@ final class JudgeMutants {
               "STUCK"),
           new Told(
               new Mutant(
+                  "rows_outlast_their_referrers",
+                  swap(
+                      "collector/index/Index",
+                      "set.due(), neededThrough, ids",
+                      "set.due(), set.horizon(), ids")),
+              "judge.OvertakenRowsStoriesTest",
+              "aPictureStaysInTheIndexUntilTheJudgeHasComeToTheLastPageThatShowedIt",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
                   "overtake_within_limit",
                   swap(
                       OVERTAKER,

@@ -25,7 +25,7 @@ public final class DeadRows {
    *
    * @param name the lowest of their ids
    * @param due their set's due TID, or 0
-   * @param horizon their set's
+   * @param horizon the judge needs their rows until it has passed this TID
    */
   public record Batch(long name, long executedAt, long clockMs, int size, long due, long horizon) {}
 
