@@ -10,6 +10,6 @@ We read in the code why the log stood: a loop's turn runs all the tasks that wai
 **Fix.** A trial only counts an id's places. The script then passed in 166 s.
 
 **Still open.** That raises the rate at which this happens, and does not bound it. A trial that waits for no memory is never turned away, so enough repeated edits of wide lists that are not in memory can still stop commits.
-The cure is to drop a call whose caller has given up, or to bound the trials that wait for a lane. Neither was built.
+The cure is to drop a call whose caller has given up, or to bound the trials that wait for a lane. Neither was built then. [Both have been since](abandoned-calls-starved-the-stores-log.md).
 
 **Test.** `ListIndexTest` checks the trial's answers. No test shows the stop, since the simulator charges nothing for CPU.

@@ -66,6 +66,9 @@ public final class OperatorCalls {
   private static final long BYTES_AN_UNDONE_WRITE = 1_000;
   private static final long BYTES_A_DROPPED_REF = 64;
 
+  /** The same for a relink. That of a commit looks at as many of its orphans as a read may. */
+  private static final long BYTES_A_RELINKED_ID = 400;
+
   private final Lanes lanes;
 
   private final ReadMemory rescueMemory =
@@ -233,6 +236,7 @@ public final class OperatorCalls {
             .toList();
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
+        BYTES_A_RELINKED_ID * ids.length,
         new Signature(author, "relink under " + parent),
         (database, rescues) -> {
           List<Consumer<StoreCalls.Stored>> checks = new ArrayList<>();
@@ -247,6 +251,7 @@ public final class OperatorCalls {
     long parent = inRange(request.getUnder(), "under");
     Optional<Order.Ticket> ticket = ticketOf(request);
     return rescue(
+        BYTES_A_RELINKED_ID * Api.MAX_READ_IDS,
         new Signature(author, "relink of what commit " + commit + " detached"),
         (database, rescues) ->
             TransactionCalls.committed(
@@ -353,11 +358,6 @@ public final class OperatorCalls {
         .map(ActivityCalls.Noted::activity)
         .mapToLong(it -> BYTES_AN_UNDONE_WRITE * it.writes() + BYTES_A_DROPPED_REF * it.dropped())
         .sum();
-  }
-
-  private <R> CompletableFuture<R> rescue(
-      Signature signature, BiFunction<Database, Rescues, R> work) {
-    return rescue(0, signature, work);
   }
 
   /** It is tried with as little memory as it may need, so a small one waits for no other. */

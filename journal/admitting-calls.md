@@ -1,0 +1,52 @@
+# Admitting calls
+
+Three rounds of testers killed nodes or stopped commits with floods of one legal call, and each fix guarded that call. In 0.5.0 four more did it:
+[listings after a large commit](bugs/listings-of-a-large-commit-killed-the-ledger.md), and [edits of wide lists and plans of an undo](bugs/abandoned-calls-starved-the-stores-log.md).
+The guards were in five places: a backlog of 128 MiB for each loop, a share for large requests, another for large replies, the stores' turns for memory, and a count of parts being read. Previews and explanations each gave up after 15 s.
+None knew how long a caller would wait, none covered the ledger's histories, and none bounded CPU. The simulated network had none of the first three.
+
+## What was built
+
+`CallAdmission` admits every call on the node that serves it, on real sockets and in the simulator. `@RequestId` has a `cost` with no default, so a new request does not compile without one.
+
+| cost | of the requests | when it runs | if its caller has given up |
+| --- | --- | --- | --- |
+| `PROMPT` | The log, commits' decisions, probes, heartbeats, orders | In order of arrival | It still runs |
+| `PACED` | Background work, whose callers bound it | In order of arrival | Dropped before it begins |
+| `READ`, `REPAIR` | Reads of objects, the feed, parts, previews | At once if it is small, and otherwise in turns | Dropped, also after a wait for memory or the log |
+| `QUERY` | Lists and histories | In turns, with 4 MiB | The same |
+
+A call is charged for one thing after another, with no gap:
+
+| for | until | allowance, as a part of the heap | when that is full |
+| --- | --- | --- | --- |
+| Its request, at 8 bytes a byte for a read | It replies | 1/32 for each type of read, for short and long ones apart. 1/8 for each other type. 1/16 for all large ones | Refused |
+| Its handler's work | The reply is encoded | 1/10, and as much for repairs | It waits. One that is alone always fits |
+| Its reply | The last byte is with the socket | 1/4 | Refused, unless its connection has no other. Then it takes the memory of work |
+
+A call that runs in turns has every step of its fibers queued behind the loop's other tasks. After a millisecond of such steps, or one long step, the other tasks get as much time if they want it.
+
+## Options
+
+None of those that lost was built, so they have reasons and no numbers.
+
+| question | chosen | lost, and why |
+| --- | --- | --- |
+| How does a node learn that a caller has given up? | The timeout is in the upper 24 bits of the call's number, which every release only echoes. So it works before finalizing, and costs no byte | A field in the envelope needs the new cluster version. A frame that cancels is unknown to 0.5.0, which drops the connection. A time of day needs agreed clocks |
+| Where is the cost declared? | In the annotation that each request has anyway | A method on 190 records is 900 lines. Nearly all sizes are known only to the handler, so a number of bytes on the request would be a guess |
+| What is queued for the loop? | Each step of the call | Only its start: calls that wait for the log all wake in one turn. A count of calls at once: on one lane, work that never waits is always alone, which is how 0.5.0's bound of 256 was never reached |
+| How long do the others get? | As long as the last slice took, while they have tasks | One turn of the loop: the log then gets a millisecond for each trial of 100 ms. A fixed pause slows large reads on an idle node |
+| Which call goes next? | The type that has had least. Within it the oldest, unless half of its time has passed | First come, first served: in a standing queue each call begins just as its caller leaves, and one flood starves all other questions |
+| May a call ask for more while it holds some? | No. It gives back and starts again | Two such calls wait for each other |
+| Does a reply keep its work's memory? | Only when the replies' share is full | Always: one paused gateway would stop a store's large reads. A connection that reads nothing for five seconds, and whose caller has given up, is now closed |
+| Are `PROMPT` calls dropped too? | No | A loop that is always a second behind would never hear a heartbeat |
+
+**A wrong first choice.** `GetOrphans` was a `QUERY`. A plan of an approval holds memory on one collector while it asks the others for that, so two plans would have waited for each other. It is a `READ` that charges nothing.
+
+## What it does not do
+
+- The simulator still charges nothing for CPU, so only `CostlyCallsTest` and `EveryCallTest` see the turns on a loop.
+- A step is not interrupted. A trial of one edit of a cold list of a million references holds its loop until it ends.
+- A gateway of 0.5.0 states no timeout. Its calls are bounded and take turns, but are dropped only when its connection closes.
+- A gateway's own memory for public calls has other guards. Only an undo and a relink gained one here.
+- Nothing checks that a declared cost is true, apart from the floods of `EveryCallTest`.
