@@ -317,9 +317,11 @@ public final class OperatorCalls {
     if (made == 0) {
       throw Rejection.invalid("give the tid of the rescue's reply");
     }
-    return rescue(
-        Signature.NONE,
-        (database, rescues) -> RescueVerdicts.of(database, rescues.check(question)));
+    BiFunction<Database, Rescues, RescueVerdict> check =
+        (database, rescues) -> RescueVerdicts.of(database, rescues.check(question));
+    return request.hasUndo()
+        ? rescueFrom(request.getUndo().getTid(), Signature.NONE, check)
+        : rescue(BYTES_A_RELINKED_ID * Api.MAX_READ_IDS, Signature.NONE, check);
   }
 
   private static long[] idsIn(RelinkRequest request) {
