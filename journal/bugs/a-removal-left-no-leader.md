@@ -32,6 +32,6 @@ The first rule for a third member also held it back under a leader that had gone
 
 **Cost.** A change that an election interrupts may be made twice. Growing from two members to three takes one more round trip. A removed member asks for votes in vain until it is stopped.
 
-**Tests.** `RareHistoriesTest` has each history, and `MemberChangeTest` three of them on Ratis. The random histories must now recover after a disk goes bad during a change, and disks also go bad in a ledger of two.
+**Tests.** `RareHistoriesTest` has the histories, and `MemberChangeTest` shows the first, second and fourth rule on Ratis. That a member waits for the others is tested only in the model. The random histories must now recover after a disk goes bad during a change, and disks also go bad in a ledger of two.
 
 **What is left.** While two members become one, the disk of the one that stays is already the only one that counts. And a founder that has moved to another address is known by its old one while the ledger's first change removes it, so it cannot stand then.

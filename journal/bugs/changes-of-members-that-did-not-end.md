@@ -10,4 +10,4 @@
 
 Accepting the removal of any address that is no member would have been shorter, but a mistyped one would then exit 0.
 
-**Tests.** `MemberChangeTest.aMemberIsNotAddedAgainUnderAnotherName`, and the end of `LedgerMembersTest`.
+**Tests.** `MemberChangeTest.aMemberIsNotAddedAgainUnderAnotherName`, `LedgerTest.addingAMemberAgainLeavesTheAdditionOfAnotherAsItIs`, and the end of `LedgerMembersTest`.

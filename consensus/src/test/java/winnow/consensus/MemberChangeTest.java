@@ -182,11 +182,15 @@ class MemberChangeTest {
       beginRemoval(members, 4);
 
       members.stopAll();
+      // So it is not the one that wins.
+      members.wipe(4);
+      RatisConsensus leaving = members.start(4).consensus;
+      members.await("its log", () -> catchThrowable(leaving::log) == null);
       members.startAll();
       members.commit("after the election");
       members.commit("and another");
 
-      LedgerMembers told = members.node(4).consensus.log().members();
+      LedgerMembers told = leaving.log().members();
       assertThat(!told.isChanged() || told.seatOf(members.addresses.get(4)).isPresent())
           .as("%s still has the member", told)
           .isTrue();
@@ -200,6 +204,8 @@ class MemberChangeTest {
       beginRemoval(members, 2);
 
       members.stopAll();
+      // So it is not the one that wins.
+      members.wipe(2);
       members.startAll();
       members.commit("after the election");
 
@@ -230,7 +236,8 @@ class MemberChangeTest {
                               .reconfigure(from, new LedgerMembers(1, staying, List.of()));
                     }
                   });
-          return asked.stream().anyMatch(log -> log.members().isChanging());
+          return asked.stream()
+              .anyMatch(log -> log.members().isChanging() && log.durable().equals(log.last()));
         });
   }
 

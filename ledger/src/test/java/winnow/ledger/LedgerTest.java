@@ -227,6 +227,16 @@ class LedgerTest {
   }
 
   @Test
+  void addingAMemberAgainLeavesTheAdditionOfAnotherAsItIs() {
+    order(new Order.AddLedgerMember("second"));
+
+    order(new Order.AddLedgerMember("ledger"));
+
+    assertThat(ledger.ask(new Status.Get()).resilience().wantedLedgers())
+        .containsExactly("ledger", "second");
+  }
+
+  @Test
   void aPauseEndsSweepsAndOutlivesARestart() {
     long seal = seal(1, close(1, x));
     order(new Order.Pause(""));

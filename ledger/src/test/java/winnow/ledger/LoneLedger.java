@@ -190,13 +190,11 @@ final class LoneLedger {
     }
 
     @Override
-    public void checkMembers(List<String> wanted) {
-      throw new Unavailable("this ledger stays alone");
-    }
+    public void checkMembers(List<String> wanted) {}
 
     @Override
     public void changeMembers(List<String> wanted) {
-      checkMembers(wanted);
+      throw new Unavailable("this ledger stays alone");
     }
 
     @Override

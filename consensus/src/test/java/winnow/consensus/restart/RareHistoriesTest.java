@@ -245,6 +245,22 @@ class RareHistoriesTest {
     history.recover();
   }
 
+  @Test
+  void aNewcomerThatRestartsBeforeItIsProvenIsNoSecondBadDisk() {
+    boot(3);
+    history.toggle("m3");
+    history.world.runUntil(() -> history.run("m3").disk().log().length > 0);
+    Disk caughtUp = history.run("m3").disk();
+    history.world.wires().drop(it -> it.to().equals("m3"));
+    history.world.runUntil(() -> history.inForce().addresses().contains("m3"));
+
+    history.restart("m3", caughtUp);
+    history.members.forEach(it -> history.restart(it, history.run(it).disk()));
+    history.restart("m0", Disk.EMPTY);
+
+    history.recover();
+  }
+
   /** Returns the member that is to leave. */
   private String beginRemovalThatReachesOnlyItsSubject(String leader) {
     String leaving = history.members.stream().filter(it -> !it.equals(leader)).findAny().get();
