@@ -29,3 +29,8 @@ While no majority answers in a term, as early in a rolling upgrade, the leader g
 **Tests.** `TokenExpiryStoriesTest`, `TokenImportTest`, and in `NamedTokensTest` `noTokenIsRefusedAsExpiredBeforeTheLedgerHasSaidSo` and `aRevocationThatTheLedgerHasLostHoldsAndIsOrderedAgain`.
 
 **What is left.** If most ledger disks go back without `--restored`, and every gateway restarts too, a revoked token holds until a store or collector that was further is heard. Until then the nodes that have spoken look just as after a power cut.
+
+Two leads about other users of the machine were looked at with these, and stay open in `OtherUsersTest`. A third, that a secret which all can read is accepted, had been fixed already.
+
+- The inputs of `import`, `restore` and `salvage` are not checked for their owner. The check that secrets get would refuse a backup that the service's user wrote to an administrator who restores it, so it needs a rule of its own.
+- On loopback a gateway speaks plain HTTP, so an application gives its token to whoever takes the port while the cluster is stopped. TLS there would break every client that follows the manual.
