@@ -17,7 +17,7 @@ Letting it stand is not enough. Ratis closes a candidate that the new list lacks
 | A third member gets the change only after both of the two have saved it | It committed with one of them. That one was rolled back, and the two had never heard of it |
 | A newcomer's disk counts as whole from its first admission | It was added before it was proven, and all restarted with another disk wiped. That looked like two bad disks, and nobody was admitted |
 
-`CandidateList` shows Ratis the list that is turned around, in memory only. The list that a leader takes back keeps the change's number, so lists of one number still differ by one member at most.
+`CandidateList` shows Ratis the list that is turned around, in memory only. Before the first change it also shows it the founders' present addresses, since one that had moved would not find itself in the old list. The list that a leader takes back keeps the change's number, so lists of one number still differ by one member at most.
 
 | option | why not |
 | --- | --- |
@@ -34,4 +34,4 @@ The first rule for a third member also held it back under a leader that had gone
 
 **Tests.** `RareHistoriesTest` has the histories, and `MemberChangeTest` shows the first, second and fourth rule on Ratis. That a member waits for the others is tested only in the model. The random histories must now recover after a disk goes bad during a change, and disks also go bad in a ledger of two.
 
-**What is left.** While two members become one, the disk of the one that stays is already the only one that counts. And a founder that has moved to another address is known by its old one while the ledger's first change removes it, so it cannot stand then.
+**What is left.** While two members become one, the disk of the one that stays is already the only one that counts.

@@ -65,6 +65,7 @@ final class Appends implements AutoCloseable {
             .setServersInNewConf(RaftPeers.peers(to.seats(), to.version()))
             .build();
     RaftServer.Division server = division.get();
+    CandidateList.showPresentAddresses(server, from);
     try {
       return server
           .getRaftServer()

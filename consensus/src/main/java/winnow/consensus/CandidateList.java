@@ -50,13 +50,29 @@ final class CandidateList {
       LedgerMembers list = RaftPeers.listIn(current);
       LedgerMembers own = new OpenChange(list, RaftPeers.seatOf(division.getId())).asCandidate();
       if (!own.equals(list) && !division.getInfo().isLeader()) {
-        RaftConfiguration turned =
-            LogProtoUtils.toRaftConfiguration(
-                RaftPeers.entryAt(new Place(0, current.getLogEntryIndex()), own));
+        RaftConfiguration turned = inPlaceOf(current, own);
         shown = new Shown(turned, list);
         show(division, turned);
       }
     }
+  }
+
+  /**
+   * Call before the first change. It puts the old list into the log, where a founder that has moved
+   * would have its first address, and could not stand.
+   */
+  static void showPresentAddresses(RaftServer.Division division, LedgerMembers founders) {
+    synchronized (division) {
+      RaftConfiguration current = division.getRaftConf();
+      if (!founders.isChanged() && !RaftPeers.listIn(current).isChanged()) {
+        show(division, inPlaceOf(current, founders));
+      }
+    }
+  }
+
+  private static RaftConfiguration inPlaceOf(RaftConfiguration current, LedgerMembers list) {
+    return LogProtoUtils.toRaftConfiguration(
+        RaftPeers.entryAt(new Place(0, current.getLogEntryIndex()), list));
   }
 
   private static void show(RaftServer.Division division, RaftConfiguration configuration) {

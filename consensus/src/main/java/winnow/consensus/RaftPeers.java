@@ -72,7 +72,7 @@ final class RaftPeers {
     return listOf(configuration.getCurrentPeers(), configuration.getPreviousPeers());
   }
 
-  /** A founder that has moved has its old address in the old list. */
+  /** In a log of 0.5.0, a founder that has moved has its old address in the old list. */
   private static LedgerMembers listOf(Collection<RaftPeer> peers, Collection<RaftPeer> old) {
     String mark = peers.iterator().next().getAdminAddress();
     if (mark == null || !mark.startsWith(VERSION)) {

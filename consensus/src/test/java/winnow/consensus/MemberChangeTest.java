@@ -173,6 +173,24 @@ class MemberChangeTest {
     }
   }
 
+  /** The log has a founder's first address, under which it could neither stand nor be counted. */
+  @Test
+  void aFounderThatHasMovedIsRemovedUnderItsPresentAddress() throws IOException {
+    try (Members members = Members.started(root, 4)) {
+      members.stopAll();
+      members.addresses.set(3, members.freeAddress());
+      members.startAll();
+      members.commit("after the move");
+      members.awaitAgreement();
+      members.stop(2);
+      OpenLog leaving = members.node(3).consensus.log();
+
+      members.remove(3);
+
+      assertThat(leaving.members().everyone()).isEqualTo(members.addresses);
+    }
+  }
+
   /** It could otherwise have the longest log, and a list that does not let it stand. */
   @Test
   void aNewLeaderDoesNotSendTheEndOfARemovalToTheMemberThatLeaves() throws IOException {
