@@ -115,7 +115,8 @@ final class Submissions {
     // since.
     boolean uncounted =
         !state.index().isJudged() && state.questions().forgotten().largest().objects() > 0;
-    return uncounted
+    // An index that is wrong may have missed a detach of any size.
+    return uncounted || state.index().isWrong()
         ? new BuildCalls.Build(
             build.marker(), build.base(), build.lastCommit(), true, build.only(), build.kept())
         : build;

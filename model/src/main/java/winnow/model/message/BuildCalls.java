@@ -36,8 +36,8 @@ public final class BuildCalls {
    * @param marker names the stores' checkpoints, and is where the new copies join the log
    * @param base the rows are written as of this TID, and the commits after it are replayed
    * @param lastCommit the last one before the marker
-   * @param unjudged whether some commit through {@code base} was never judged, so that nobody knows
-   *     how much it orphaned
+   * @param unjudged whether some commit through {@code base} was never judged, or only by a wrong
+   *     index, so that nobody knows how much it orphaned
    * @param only as in {@link Notice.Rebuild}
    * @param kept how far the partitions that are kept have judged. If that is nothing, then none can
    *     be kept

@@ -117,6 +117,39 @@ class AuditStoriesTest {
   }
 
   @Test
+  void aLargeDetachThatAWrongIndexMissedWaitsForApprovalAfterTheRebuild() {
+    story.order(new Order.SetSweepLimit(10));
+    story.unlink(ROOT, story.child(ROOT));
+    long[] folder = story.folder(20, 1);
+    story.settle();
+    story
+        .world
+        .wires()
+        .drop(
+            message ->
+                RequestNames.is("GetEvents", message.request())
+                    || RequestNames.is("JudgeCalls$Questions", message.request()));
+    long detach = story.unlink(ROOT, folder[0]);
+    JudgeRecord.Judged last = story.oracle.verdicts().judged();
+    story.fleet.dismissOracle();
+    var blind = last.advanced(1, detach, last.reachable());
+    story.forge(
+        new LedgerCalls.Submit(
+            new JudgeRecord.Verdict(
+                last.name(), blind, 0, List.of(), List.of(), new IdSet(), List.of())));
+    story.world.wires().heal();
+    story.world.runFor(30_000);
+
+    assertThat(audit().missedOrphans()).isEqualTo(folder.length);
+    story.world.runFor(30_000);
+    story.order(new Order.Resume());
+    story.world.runFor(30_000);
+
+    assertThat(status().objectsReclaimed()).as("reclaimed").isOne();
+    assertThat(status().sweeps()).singleElement().matches(Status.Sweep::awaitsApproval);
+  }
+
+  @Test
   void aLivingObjectBelowAllItsReferrersIsAnIndexMismatch() {
     story.settle();
 
