@@ -169,7 +169,8 @@ class _KeepAlive:
 
     def start(self) -> None:
         self.used = time.monotonic()
-        threading.Thread(target=self._run, name="winnow-upload", daemon=True).start()
+        with contextlib.suppress(RuntimeError):  # No thread starts at the interpreter's exit.
+            threading.Thread(target=self._run, name="winnow-upload", daemon=True).start()
 
     def close(self) -> None:
         self._closed.set()

@@ -31,6 +31,7 @@ _log = logging.getLogger("winnow_zodb")
 _INLINE_BLOB_BYTES = 1 << 20
 _BLOB_WRITES_A_COMMIT = 2000
 _UPLOAD_LOST = "a recovery has lost part of a blob's upload"
+_EXPIRED = "the transaction's lease ended before its vote, as when it takes too long to send"
 
 # How often a database that must follow another is prepared anew, if its lease has ended.
 _NEW_VOTES = 3
@@ -207,7 +208,17 @@ class Commit:
         """A try that has got the locks and resolved its conflicts has waited for nobody, so one
         more follows it, however long the transaction took to send."""
         deadline, had_locks = time.monotonic() + self._database.timeout, False
-        while blocked := self._try_to_prepare():
+        while True:
+            try:
+                blocked = self._try_to_prepare()
+            except winnow.ExpiredError as error:
+                self._unlock()
+                if time.monotonic() > deadline:  # No conflict, since another try would end alike.
+                    raise winnow.ExpiredError(f"{_EXPIRED}: {error}") from error
+                had_locks = False
+                continue
+            if not blocked:
+                return
             has_locks = bool(self._request_id)
             if (had_locks or not has_locks) and time.monotonic() > deadline:
                 raise POSException.ConflictError("an object stayed locked", oid=oid_of(blocked[0]))
@@ -231,7 +242,7 @@ class Commit:
             self._unlock()
             self._upload_inline_blobs()
             return self._try_to_prepare()
-        except (winnow.ConflictError, winnow.ExpiredError) as error:
+        except winnow.ConflictError as error:
             # The wait for a lock ran out, or the conflicting objects did not fit into the reply.
             self._unlock()
             self._resolve(read_all(self._client, error.ids, self._client.read([])))

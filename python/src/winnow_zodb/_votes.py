@@ -1,5 +1,6 @@
 """A process's transactions that have voted and not yet ended."""
 
+import contextlib
 import logging
 import threading
 import time
@@ -35,8 +36,10 @@ class Votes:
         with self._lock:
             self._open.add(vote)
             if not self._renewing:
-                threading.Thread(target=self._run, name="winnow-leases", daemon=True).start()
-                self._renewing = True
+                # No thread starts at the interpreter's exit, where one lease must do.
+                with contextlib.suppress(RuntimeError):
+                    threading.Thread(target=self._run, name="winnow-leases", daemon=True).start()
+                    self._renewing = True
 
     def remove(self, vote: Vote) -> None:
         with self._lock:

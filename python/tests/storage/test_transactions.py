@@ -17,6 +17,7 @@ from persistent.mapping import PersistentMapping
 from persistent.wref import WeakRef
 from transaction.interfaces import TransientError
 from ZODB import POSException
+from ZODB.blob import Blob
 
 import winnow
 from storage.databases import Databases, Partner, Session, id_of
@@ -451,3 +452,26 @@ def test_a_vote_that_outlasts_the_timeout_keeps_the_conflict_that_it_resolved(
     slow.manager.commit()
 
     assert slow.root["count"]() == 11
+
+
+def test_a_vote_whose_lease_keeps_ending_is_no_conflict(
+    databases: Databases, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    session = databases.session()
+    hours = itertools.count(step=3600)
+    monkeypatch.setattr("winnow_zodb._commit.time", SimpleNamespace(monotonic=lambda: next(hours)))
+    prepare = mock.Mock(side_effect=winnow.ExpiredError("the lease has ended"))
+    monkeypatch.setattr(session.db.storage._client, "prepare", prepare)
+
+    with pytest.raises(POSException.StorageError, match="too long to send"):
+        session.put(a=1)
+
+
+def test_a_commit_needs_no_new_thread(databases: Databases) -> None:
+    """Python 3.12.1 starts none in an `atexit` handler."""
+    session = databases.session()
+    with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't create new thread")):
+        session.db.storage._database.votes.get()._renewing = False
+        session.put(small=1, large=Blob(bytes(9 << 20)))
+
+    assert databases.session().root["small"] == 1

@@ -371,3 +371,26 @@ def test_any_object_of_a_deleted_folder_leads_to_it(databases: Databases, home: 
 
     assert "nor a deleted item above" in admin(home, "restore", "/other", f"--oid={chunk}")
     assert "/archive, with 1 item" in admin(home, "restore", "/archive", f"--oid={chunk}")
+
+
+def test_neighbours_that_are_restored_oldest_first_keep_their_order(home: Path) -> None:
+    console(
+        home,
+        """
+        from OFS.OrderedFolder import OrderedFolder
+        app._setObject("site", OrderedFolder("site"))
+        for name in "abc":
+            app.site._setObject(name, Folder(name))
+        commit()
+        for name in "acb":
+            app.site._delObject(name)
+            commit()
+        app.site._setObject("d", Folder("d"))
+        commit()
+        """,
+    )
+
+    for name in "acb":
+        admin(home, "restore", f"/site/{name}")
+
+    assert console(home, "print(*app.site.objectIds())") == "a b c d"

@@ -2,7 +2,6 @@
 
 import abc
 import contextlib
-import fcntl
 import itertools
 import os
 import struct
@@ -20,6 +19,7 @@ from ZODB.POSException import POSKeyError, StorageError
 
 from winnow_zodb._serials import id_of, oid_of
 from winnow_zodb.migrate import MigrationError
+from winnow_zodb.migrate._file_clients import has_writer
 from winnow_zodb.migrate._sql_clients import has_clients
 from winnow_zodb.migrate._zeo_downloads import ZeoDownloads
 
@@ -197,12 +197,7 @@ class FileSource(Source):
             return None
 
     def is_open_elsewhere(self) -> bool:
-        try:
-            with contextlib.suppress(FileNotFoundError), Path(f"{self._path}.lock").open() as lock:
-                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-        return False
+        return has_writer(self._path)
 
     def marks(self) -> Marks:
         """The index has a bucket of places in the file for every 65,536 oids."""

@@ -20,6 +20,7 @@ from winnow_zodb._bodies import is_record
 from winnow_zodb._serials import oid_of
 from winnow_zodb.trash import TrashError
 from winnow_zodb.trash._deletions import Deletion, has_left_the_window, opened_before
+from winnow_zodb.trash._order import put_in_order
 from winnow_zodb.trash._reverting import revert
 from winnow_zodb.trash._tree import Tree, children, descendants, id_of_item
 from winnow_zodb.trash._use import referrers
@@ -48,7 +49,7 @@ def restore(app: Any, client: winnow.Client, deletion: Deletion) -> tuple[Any, l
         if plone:
             plone.before_adding(pairs)
         _add(folder, name, item)
-        _put_in_order(folder, old_folder, name)
+        put_in_order(client, deletion, folder, old_folder, name)
         if plone:
             missed += plone.after_adding(pairs)
     if has_left_the_window(client, deletion.tid):
@@ -167,16 +168,6 @@ def _leave_out_the_moved(item: Any, live: Tree) -> list[str]:
 
 def _add(folder: Any, name: str, item: Any) -> None:
     folder._setObject(name, aq_base(item), set_owner=False)
-
-
-def _put_in_order(folder: Any, old_folder: Any, name: str) -> None:
-    """It goes after the nearest of the items before it that is still there."""
-    if not hasattr(aq_base(folder), "moveObjectToPosition"):
-        return
-    old = list(old_folder.objectIds())
-    now = {it: place for place, it in enumerate(it for it in folder.objectIds() if it != name)}
-    earlier = [now[it] for it in old[: old.index(name)] if it in now]
-    folder.moveObjectToPosition(name, earlier[-1] + 1 if earlier else 0, suppress_events=True)
 
 
 def _plone_of(folder: Any, old_folder: Any) -> Any:

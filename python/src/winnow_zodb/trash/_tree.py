@@ -30,6 +30,12 @@ def descendants(item: Any) -> Iterator[Any]:
         yield from descendants(child.__of__(item) if hasattr(type(child), "__of__") else child)
 
 
+def counter_of(folder: Any) -> int:
+    """The object that is written whenever an item comes or goes."""
+    folder = aq_base(folder)
+    return id_of_item(folder._count if getattr(folder, "_tree", None) is not None else folder)
+
+
 class Tree:
     """Where each item is. It starts from the present, and can be taken back through the past."""
 
@@ -37,7 +43,7 @@ class Tree:
         self.places: dict[int, tuple[int, str]] = {}
         """Each item's folder and name."""
         self.counters: dict[int, int] = {}
-        """Each folder, by the object that is written whenever an item comes or goes."""
+        """Each folder, by its counter."""
         self._learn(aq_base(app))
 
     def put(self, folder: int, name: str, item: Any) -> None:
@@ -56,7 +62,6 @@ class Tree:
     def _learn(self, folder: Any) -> None:
         if not isinstance(folder, ObjectManager):
             return
-        counter = folder._count if getattr(folder, "_tree", None) is not None else folder
-        self.counters[id_of_item(counter)] = id_of_item(folder)
+        self.counters[counter_of(folder)] = id_of_item(folder)
         for name, child in children(folder).items():
             self.put(id_of_item(folder), name, child)
