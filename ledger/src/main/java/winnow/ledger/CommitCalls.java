@@ -254,20 +254,25 @@ public final class CommitCalls {
   @Tag(15)
   public record Unconfirmed(long recovery) implements Verdict {}
 
-  /** Like {@link Overloaded}, for a full disk. Its gateway should send a {@link KeepLinked}. */
+  /**
+   * Like {@link Overloaded}, for a full disk. Its gateway should send a {@link KeepLinked}.
+   *
+   * @param bytes the room that it needs
+   */
   @Since(6)
   @Tag(18)
-  public record NoRoomToLink(String reason) implements Verdict {}
+  public record NoRoomToLink(String reason, @Since(7) long bytes) implements Verdict {}
 
   /**
    * Has the leader keep the orphans that a commit would have linked, had the disks had room.
    *
    * @param unsure other objects that it would have linked, and that may be orphans too
    * @param unseen as in {@link winnow.model.log.LedgerRecord.LinksRefused}
+   * @param bytes likewise
    */
   @Since(6)
   @RequestId(value = 0x5835edfa0d989b3dL, cost = Cost.PROMPT)
-  public record KeepLinked(IdSet orphans, IdSet unsure, boolean unseen)
+  public record KeepLinked(IdSet orphans, IdSet unsure, boolean unseen, @Since(7) long bytes)
       implements Request<Request.Done> {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */

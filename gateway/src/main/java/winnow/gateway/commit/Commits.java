@@ -343,9 +343,9 @@ public final class Commits {
             throw new Unavailable("this gateway has been frozen; send the request again");
           }
           CommitCalls.Verdict verdict = verdict(request, key, transaction.after());
-          if (verdict instanceof CommitCalls.NoRoomToLink && proposal != null) {
+          if (verdict instanceof CommitCalls.NoRoomToLink full && proposal != null) {
             keepOnly.accept(0);
-            refusedLinks.send(proposal);
+            refusedLinks.send(proposal.commit(), purpose.staged(), full.bytes());
           }
           return Optional.of(new Answer(verdict, refusal, request instanceof PrepareCalls.Prepare));
         };

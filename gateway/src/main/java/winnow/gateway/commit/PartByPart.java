@@ -1,5 +1,6 @@
 package winnow.gateway.commit;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -118,9 +119,12 @@ final class PartByPart {
     };
   }
 
+  private PartContent read(long name) {
+    return PartContent.decode(cluster.askLedger(new PartCalls.GetPart(key, name)).bytes());
+  }
+
   private Api.Vote validate(long name, IdSet written) {
-    PartContent content =
-        PartContent.decode(cluster.askLedger(new PartCalls.GetPart(key, name)).bytes());
+    PartContent content = read(name);
     var left = new PartCalls.Replaced(new IdSet(), new IdSet());
     var part =
         new Api.Transaction(
@@ -149,16 +153,25 @@ final class PartByPart {
             new Purpose.Prepare(own, lease, true),
             parts.stream().map(PartCalls.Valid::part).toList(),
             parts.stream().map(PartCalls.Valid::growth).reduce(Growth.NONE, Growth::plus),
-            locksIn(progress).written()),
+            locksIn(progress).written(),
+            Iterables.transform(Longs.asList(gather.parts()), this::writesOf)),
         key);
   }
 
-  /** Renews the lease of the parts in time. */
-  private <T> List<T> each(List<Long> names, Function<Long, T> call) {
+  private List<Api.Put> writesOf(long name) {
+    renewPartsInTime();
+    return without(read(name).writes(), Api.Put::id, replaced.writes(), new IdSet());
+  }
+
+  private void renewPartsInTime() {
     if (loop.millis() - gatheredMs > lease.ms() / 3) {
       gatheredMs = loop.millis();
       cluster.askLedger(gather);
     }
+  }
+
+  private <T> List<T> each(List<Long> names, Function<Long, T> call) {
+    renewPartsInTime();
     List<Refusal> refusals = new ArrayList<>();
     List<Promise<Optional<T>>> calls =
         names.stream().map(name -> loop.fork(() -> unlessRefused(call, name, refusals))).toList();

@@ -57,6 +57,11 @@ public sealed interface Purpose {
     return false;
   }
 
+  /** In a fiber: the writes of its parts, each read from the ledger when its turn comes. */
+  default Iterable<List<Api.Put>> staged() {
+    return List.of();
+  }
+
   /** A commit of the very request that is prepared finishes it. */
   record Commit() implements Purpose {
     @Override
@@ -159,7 +164,8 @@ public sealed interface Purpose {
   }
 
   /** The prepare's own content, once all its parts are valid. */
-  record PrepareWithParts(Prepare own, List<Part> parts, Growth ofParts, IdSet written)
+  record PrepareWithParts(
+      Prepare own, List<Part> parts, Growth ofParts, IdSet written, Iterable<List<Api.Put>> staged)
       implements Piece {
     @Override
     public Api.Lease lease() {

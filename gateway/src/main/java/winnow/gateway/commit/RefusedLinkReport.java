@@ -1,6 +1,7 @@
 package winnow.gateway.commit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import winnow.gateway.NewestPosition;
 import winnow.ledger.CommitCalls;
@@ -8,7 +9,8 @@ import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.Topology;
-import winnow.model.log.Write;
+import winnow.model.log.Commit;
+import winnow.model.message.Api;
 import winnow.model.message.LaterWorkCalls;
 import winnow.model.message.LedgerCalls;
 import winnow.replica.Cluster;
@@ -17,41 +19,69 @@ import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
- * Tells the ledger which orphans a commit would have linked, had the disks had room. Only the index
- * knows an orphan, and what the root reaches needs no keeping.
+ * Tells the ledger which orphans a commit would have linked or written, had the disks had room.
+ * Only the index knows an orphan, and what the root reaches needs no keeping.
  */
 record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPosition) {
   /** What the index says of some ids. It cannot vouch for those that are {@code unsure}. */
   private record Sorted(IdSet orphans, IdSet unsure) {}
 
+  /** A transaction's writes so far, and those of their targets that are not yet reported. */
+  private record Seen(IdSet created, IdSet changed, IdSet targets) {
+    void add(long id, boolean creates, long[] links) {
+      (creates ? created : changed).add(id);
+      // A write begins an orphan's window again, as a link does.
+      targets.add(id);
+      Arrays.stream(links).forEach(targets::add);
+    }
+
+    IdSet takeTargets() {
+      return targets.take(Math.toIntExact(targets.size())).without(created);
+    }
+  }
+
   /**
-   * In a fiber. A commit that creates objects, and changes none that the root reaches, is a step of
-   * an upload or the like. The commit that attaches them is still to come.
+   * In a fiber. A staged write does not say which of its references are new, so all count.
+   *
+   * <p>A commit that creates objects, and changes none that the root reaches, is a step of an
+   * upload or the like. The commit that attaches them is still to come.
+   *
+   * @param bytes the room that it needs
    */
-  void send(CommitCalls.Propose refused) {
-    List<Write> writes = refused.commit().writes();
-    boolean unseen =
-        refused.commit().isInParts()
-            || (writes.stream().anyMatch(Write::creates) && !changesWhatTheRootReaches(writes));
-    report(refused.linked(), unseen);
+  void send(Commit refused, Iterable<List<Api.Put>> staged, long bytes) {
+    var seen = new Seen(new IdSet(), new IdSet(), new IdSet());
+    refused.writes().forEach(it -> seen.add(it.id(), it.creates(), it.diff().added()));
+    try {
+      for (List<Api.Put> part : staged) {
+        part.forEach(it -> seen.add(it.id(), it.version() == 0, it.refs()));
+        if (seen.targets().size() >= Api.MAX_WRITES) {
+          report(seen.takeTargets(), false, bytes);
+        }
+      }
+    } catch (Unavailable partsAreGone) {
+      report(seen.takeTargets(), true, bytes);
+      throw partsAreGone;
+    }
+    boolean unseen = !seen.created().isEmpty() && !rootReachesAny(seen.changed());
+    report(seen.takeTargets(), unseen, bytes);
   }
 
   /** In a fiber. */
   void keep(long[] linked) {
-    report(linked, false);
+    report(IdSet.of(linked), false, 0);
   }
 
-  private void report(long[] linked, boolean unseen) {
-    Sorted targets = sort(IdSet.of(linked));
+  private void report(IdSet linked, boolean unseen, long bytes) {
+    Sorted targets = sort(linked);
     boolean keepsAny = unseen || !targets.orphans().isEmpty() || !targets.unsure().isEmpty();
     if (keepsAny) {
-      cluster.askLedger(new CommitCalls.KeepLinked(targets.orphans(), targets.unsure(), unseen));
+      long needed = cluster.topology().clusterVersion() >= 7 ? bytes : 0;
+      cluster.askLedger(
+          new CommitCalls.KeepLinked(targets.orphans(), targets.unsure(), unseen, needed));
     }
   }
 
-  private boolean changesWhatTheRootReaches(List<Write> writes) {
-    IdSet changed =
-        IdSet.of(writes.stream().filter(it -> !it.creates()).mapToLong(Write::id).toArray());
+  private boolean rootReachesAny(IdSet changed) {
     if (changed.contains(Ids.ROOT)) {
       return true;
     }

@@ -4,13 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import winnow.model.IdSet;
+import winnow.model.codec.Since;
 import winnow.model.log.LedgerRecord;
 
 /**
  * The orphans that commits would have linked, had the disks had room. Each is kept for one window,
- * which begins when the disks are no longer full, but at most {@link #WAITS_MS} after the refusal.
- * So one attempt cannot keep a disk full for ever. All times are on the window's clock, which
- * leaves out outages.
+ * which begins when the disks have room for its commit, but at most {@link #WAITS_MS} after the
+ * refusal. So one attempt cannot keep a disk full for ever. All times are on the window's clock,
+ * which leaves out outages.
  *
  * <p>An upload or a part comes ahead of its transaction, whose links nobody has seen. So it keeps
  * every orphan whose window is still open, for long enough to make room or to name the links. A
@@ -38,9 +39,11 @@ public record RefusedLinks(List<Group> groups) {
    * @param atMs the time of the last of them
    * @param keepsAll whether there was no room for their ids, so that no orphan may go
    * @param unseenAtMs the time of the first whose links were not seen, or {@link #NEVER}
+   * @param neededBytes the room that the largest needs, or 0 if that of some is not known
    */
-  public record Group(long atMs, IdSet ids, boolean keepsAll, long unseenAtMs) {
-    /** {@code fullAtMs} is when a disk was last full. */
+  public record Group(
+      long atMs, IdSet ids, boolean keepsAll, long unseenAtMs, @Since(7) long neededBytes) {
+    /** {@code fullAtMs} is when the disks last lacked room. */
     public boolean lastsAt(long clockMs, long fullAtMs, long graceMs) {
       return clockMs - graceMs < Math.clamp(fullAtMs, atMs, atMs + WAITS_MS);
     }
@@ -61,6 +64,19 @@ public record RefusedLinks(List<Group> groups) {
 
   public long bytes() {
     return groups.stream().mapToLong(group -> group.ids().bytes()).sum();
+  }
+
+  /** Whether logging this refusal would add nothing to one that was logged since that time. */
+  public boolean hasSince(long sinceMs, LedgerRecord.LinksRefused refusal) {
+    if (groups.isEmpty()) {
+      return false;
+    }
+    Group last = groups.getLast();
+    return last.atMs() > sinceMs
+        && (last.keepsAll() || refusal.ids().without(last.ids()).isEmpty())
+        && (last.unseenAtMs() != NEVER || !refusal.unseen())
+        && (last.neededBytes() == 0
+            || (refusal.bytes() > 0 && refusal.bytes() <= last.neededBytes()));
   }
 
   /** For the status. */
@@ -89,19 +105,25 @@ public record RefusedLinks(List<Group> groups) {
     long spanMs = (WAITS_MS + graceMs) / GROUPS_A_LIFE;
     IdSet newest = new IdSet();
     boolean keepsAll = false;
+    long needed = refusal.bytes();
     for (Group group : groups) {
       IdSet others = group.ids().without(ids);
       if (group.atMs() / spanMs == clockMs / spanMs) {
         newest.addAll(others);
         keepsAll |= group.keepsAll();
+        needed =
+            needed == 0 || group.neededBytes() == 0 ? 0 : Math.max(needed, group.neededBytes());
         unseenAtMs = Math.min(unseenAtMs, group.unseenAtMs());
       } else if (group.keepsAll() || group.unseenAtMs() != NEVER || !others.isEmpty()) {
-        next.add(new Group(group.atMs(), others, group.keepsAll(), group.unseenAtMs()));
+        next.add(
+            new Group(
+                group.atMs(), others, group.keepsAll(), group.unseenAtMs(), group.neededBytes()));
       }
     }
     newest.addAll(ids);
     boolean fits = new RefusedLinks(next).bytes() + newest.bytes() <= MOST_BYTES;
-    next.add(new Group(clockMs, fits ? newest : new IdSet(), keepsAll || !fits, unseenAtMs));
+    next.add(
+        new Group(clockMs, fits ? newest : new IdSet(), keepsAll || !fits, unseenAtMs, needed));
     return new RefusedLinks(List.copyOf(next));
   }
 

@@ -18,7 +18,7 @@ class RefusedLinksTest {
       links =
           links
               .at(second * 1_000, GRACE_MS)
-              .plus(new LinksRefused(IdSet.of(second), false), second * 1_000, GRACE_MS);
+              .plus(new LinksRefused(IdSet.of(second), false, 0), second * 1_000, GRACE_MS);
     }
 
     IdSet kept = new IdSet();
@@ -49,14 +49,27 @@ class RefusedLinksTest {
     }
   }
 
+  @Test
+  void aQuickRepeatIsLoggedUnlessItAddsNothing() {
+    IdSet one = IdSet.of(1);
+    RefusedLinks links = RefusedLinks.NONE.plus(new LinksRefused(one, false, 50), 9, GRACE_MS);
+
+    assertThat(links.hasSince(8, new LinksRefused(one, false, 50))).isTrue();
+    assertThat(links.hasSince(9, new LinksRefused(one, false, 50))).isFalse();
+    assertThat(links.hasSince(8, new LinksRefused(IdSet.of(1, 2), false, 50))).isFalse();
+    assertThat(links.hasSince(8, new LinksRefused(one, true, 50))).isFalse();
+    assertThat(links.hasSince(8, new LinksRefused(one, false, 51))).isFalse();
+    assertThat(links.hasSince(8, new LinksRefused(one, false, 0))).isFalse();
+  }
+
   private static RefusedLinks unseen(RefusedLinks links, long nowMs) {
-    return links.plus(new LinksRefused(new IdSet(), true), nowMs, THREE_DAYS_MS);
+    return links.plus(new LinksRefused(new IdSet(), true, 0), nowMs, THREE_DAYS_MS);
   }
 
   @Test
   void tooManyIdsKeepEverythingForOneLife() {
     IdSet sparse = IdSet.of(LongStream.range(0, 300_000).map(i -> i << 20).toArray());
-    RefusedLinks links = RefusedLinks.NONE.plus(new LinksRefused(sparse, false), 0, GRACE_MS);
+    RefusedLinks links = RefusedLinks.NONE.plus(new LinksRefused(sparse, false, 0), 0, GRACE_MS);
 
     assertThat(links.bytes()).isLessThanOrEqualTo(RefusedLinks.MOST_BYTES);
     assertThat(links.groups()).singleElement().matches(RefusedLinks.Group::keepsAll);

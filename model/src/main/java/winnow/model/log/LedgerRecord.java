@@ -276,10 +276,11 @@ public sealed interface LedgerRecord extends LogRecord {
    * RefusedLinks}.
    *
    * @param unseen whether it was only a step of some work, which may link any orphan later
+   * @param bytes the room that it needs, or 0 if that is not known
    */
   @Since(6)
   @Tag(120)
-  record LinksRefused(IdSet ids, boolean unseen) implements LedgerRecord {}
+  record LinksRefused(IdSet ids, boolean unseen, @Since(7) long bytes) implements LedgerRecord {}
 
   /**
    * Of the commits after one TID and through another, only these still have orphans.

@@ -260,7 +260,7 @@ public final class Admission {
       if (backpressure.lacksDiskRoomFor(proposal)) {
         // Locks that it has kept would hold up the commits that make room.
         holders.end(key);
-        return new CommitCalls.NoRoomToLink(objection);
+        return backpressure.refusedLinks().refusalOf(proposal, objection);
       }
       return new CommitCalls.Overloaded(objection);
     }

@@ -85,7 +85,7 @@ public final class Backpressure {
   public void observe() {
     measureStores();
     observeDisks();
-    refusedLinks.observe(disks.hasFullNode());
+    refusedLinks.observe(disks);
     heap = heap.update(roster, role -> role != Role.GATEWAY);
     anyHeap = anyHeap.update(roster, _ -> true);
     memberHeap = memberHeap.update(roster, role -> role == Role.LEDGER);
@@ -195,14 +195,14 @@ public final class Backpressure {
   }
 
   /** In a fiber, which waits only to refuse. Counts a part, or says why there is no room for it. */
-  Optional<String> admitPart(long bytes) {
+  Optional<String> admitPart(long bytes, long earlierBytes) {
     Optional<String> noMemory = objectionToUnsaved(bytes);
     if (noMemory.isPresent()) {
       return noMemory;
     }
     Optional<String> noRoom = disks.admitPart(bytes);
     if (noRoom.isPresent()) {
-      refusedLinks.keepForAPart();
+      refusedLinks.keepForAPart(earlierBytes + bytes);
     }
     return noRoom;
   }

@@ -259,6 +259,11 @@ final class DiskRoom {
         .isEmpty();
   }
 
+  /** Whether every disk would take a commit that adds so much. */
+  boolean hasRoomToGrow(long bytes) {
+    return objectionTo(Kind.GROWS, bytes, _ -> true).isEmpty();
+  }
+
   static long mostBytes(Propose proposal) {
     return bytesOnDisk(proposal.commit()) + EditedLists.wholeBytes(proposal);
   }

@@ -1,7 +1,6 @@
 package winnow.ledger.leader.commit;
 
 import com.google.common.collect.EvictingQueue;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -28,11 +27,10 @@ final class RefusedLinkKeeper {
   private final Queue<Long> sparedSweeps = EvictingQueue.create(MOST_SWEEPS);
 
   /**
-   * The window's clock when a disk was last full. An earlier leader's may have been, to its end.
+   * The window's clock when the disks last lacked room. Under an earlier leader they may have, to
+   * its end.
    */
   private long fullAtMs;
-
-  private long unseenLoggedAtMs = RefusedLinks.NEVER;
 
   RefusedLinkKeeper(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
@@ -40,38 +38,46 @@ final class RefusedLinkKeeper {
     fullAtMs = nowMs();
   }
 
-  void observe(boolean isFull) {
-    if (isFull) {
+  /** A disk that is not full may still be too small for what was refused. */
+  void observe(DiskRoom disks) {
+    boolean lacksRoom =
+        disks.hasFullNode()
+            || state.refusedLinks().groups().stream()
+                .filter(group -> nowMs() <= group.atMs() + RefusedLinks.WAITS_MS)
+                .anyMatch(it -> it.neededBytes() == 0 || !disks.hasRoomToGrow(it.neededBytes()));
+    if (lacksRoom) {
       fullAtMs = nowMs();
     }
   }
 
-  /** In a fiber. Quick repeats are logged only once. */
+  /**
+   * In a fiber. It returns only once the log keeps all that the request names. Quick repeats are
+   * logged only once.
+   */
   void keep(CommitCalls.KeepLinked request) {
     IdSet ids = request.orphans().copy();
-    if (state.refusedLinks().bytes() + request.unsure().bytes() < RefusedLinks.MOST_BYTES / 2) {
-      ids.addAll(request.unsure());
-    }
-    List<RefusedLinks.Group> groups = state.refusedLinks().groups();
-    if (!groups.isEmpty() && nowMs() - groups.getLast().atMs() < Heartbeat.INTERVAL_MS) {
-      ids.removeAll(groups.getLast().ids());
-    }
-    observe(request.unseen());
-    boolean unseen = request.unseen() && nowMs() != unseenLoggedAtMs;
-    if (unseen) {
-      unseenLoggedAtMs = nowMs();
-    }
-    if (unseen || !ids.isEmpty()) {
-      Sequencer.Appended record = sequencer.append(new LedgerRecord.LinksRefused(ids, unseen));
+    ids.addAll(request.unsure());
+    var refusal = new LedgerRecord.LinksRefused(ids, request.unseen(), toSend(request.bytes()));
+    if (!state.refusedLinks().hasSince(nowMs() - Heartbeat.INTERVAL_MS, refusal)) {
+      Sequencer.Appended record = sequencer.append(refusal);
       appended.put(record.tid(), ids);
       record.durable().whenDone(() -> appended.remove(record.tid()));
       record.await();
     }
   }
 
-  /** In a fiber. */
-  void keepForAPart() {
-    keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true));
+  /** In a fiber. {@code bytes} are those of its transaction so far. */
+  void keepForAPart(long bytes) {
+    keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true, bytes));
+  }
+
+  /** The answer to a commit that has found no room. */
+  CommitCalls.Verdict refusalOf(CommitCalls.Propose proposal, String reason) {
+    return new CommitCalls.NoRoomToLink(reason, toSend(DiskRoom.mostBytes(proposal)));
+  }
+
+  private long toSend(long neededBytes) {
+    return state.topology().clusterVersion() >= 7 ? neededBytes : 0;
   }
 
   /** No window may end that was still open at this reading of the window's clock. */

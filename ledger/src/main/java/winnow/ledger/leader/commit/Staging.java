@@ -252,7 +252,8 @@ public final class Staging {
       return new CommitCalls.Overloaded(
           "the ledger holds as many parts as it can, until other transactions have ended");
     }
-    Optional<String> objection = backpressure.admitPart(call.content().length);
+    Optional<String> objection =
+        backpressure.admitPart(call.content().length, sum(earlier, Amount.NONE).bytes());
     if (objection.isPresent()) {
       return new CommitCalls.Overloaded(objection.get());
     }

@@ -80,6 +80,16 @@ public abstract class RescueStories {
     assertThat(undo(tid, false).written()).containsExactly(folder[0]);
   }
 
+  protected final void keep(long... ids) {
+    story.ask(
+        () ->
+            story.client.unjudged(
+                database -> {
+                  database.keep(ids);
+                  return true;
+                }));
+  }
+
   protected final void leaveFree(long bytes) {
     for (Node store : story.fleet.nodes(Role.STORE)) {
       store.machine().disk().setTotalBytes(20 << 20);

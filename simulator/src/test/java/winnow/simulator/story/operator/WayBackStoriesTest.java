@@ -316,16 +316,6 @@ class WayBackStoriesTest extends RescueStories {
     assertThat(story.present(folder[1], folder[2], folder[3])).containsExactly(folder[1]);
   }
 
-  private void keep(long... ids) {
-    story.ask(
-        () ->
-            story.client.unjudged(
-                database -> {
-                  database.keep(ids);
-                  return true;
-                }));
-  }
-
   /** What is refused comes ahead of its transaction, so the cluster never hears of the link. */
   @ParameterizedTest
   @ValueSource(strings = {"a part", "an upload's first chunk", "its next chunk"})

@@ -1,0 +1,37 @@
+# A full disk refused a link, and still let its target go
+
+- **Found by** an independent tester (a model), on real processes with a small disk, in four ways. [An earlier fix](full-disk-refused-a-link.md) had promised to keep such targets.
+
+| how it showed | cause |
+| --- | --- |
+| 80,000 pages were cut, and their paste was refused. `keep` answered 200, and all were reclaimed | The index had not judged the cut yet. The ledger dropped all ids that the index could not vouch for if they took over 512 KiB, and answered Done |
+| The target of a link in a staged part went after its `prepare` was refused | The gateway reported only the prepare's own writes |
+| A paste that also renamed its folder kept nothing | The gateway reported `Propose.linked`, which lists the targets that need a check, and so leaves out what the commit writes |
+| With 7% free, a paste of 20 MB was refused, and its target went one window later | The keeping ended with the 5% mark, although another rule had refused the commit |
+
+## Fix
+
+The rule is that a safeguard is durable, or its request fails.
+
+- `RefusedLinkReport.send` takes the targets from the writes themselves, with the objects that they change, and reads the staged parts again, one at a time. If the parts have gone meanwhile, it reports links that were not seen.
+- `RefusedLinkKeeper.keep` drops nothing. What does not fit in the list keeps all orphans, as too many known orphans always did. It skips a repeat only if the committed state has all of it. Before, a second refused upload could be answered while the first one's record was still on its way.
+- A refusal is logged with the room that it needs, and the disks lack room until they would take that much. If the size is not known, the window begins after the full ten minutes. That is so for `keep`, and for every refusal until the upgrade is finalized.
+
+| option | why not |
+| --- | --- |
+| Fail a `keep` that does not fit | A refused commit has failed already, and its targets would still go |
+| Have the ledger keep all targets of the validated parts | It cannot tell orphans from live objects, so any large transaction would keep all orphans for a window |
+| Always wait ten minutes, and never ask whether there is room | It is simpler, but after room was made every refused upload would delay all reclaiming by ten minutes |
+| Remember the refused size in the leader's memory | An election would end the keeping |
+
+A wrong guess: the first story of a large `keep` passed without the fix. It called before the ledger had seen the collectors go, so we think that a waiting call was sorted after their return. It fails once it waits for that.
+
+- **Cost.** If over 1 MiB of targets are refused while the index is down or behind, no orphan goes until one window after there is room, or after ten minutes. A refused prepare reads its parts once more. Three records have a new field from cluster version 7 on.
+- **Tests.** Eight cases of `RefusedLinkStoriesTest` failed first. `RefusedLinksTest` has the rule for repeats.
+
+## Still open: a link that was never sent
+
+An upload comes before the commit that attaches it, and that commit may link any orphan. A refused upload only delays the windows that are still open, by 20 minutes at most.
+To give such an orphan a whole window, the cluster would have to keep every orphan for a window after each refused upload. A site whose editors keep uploading would then never free its disk, which `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` forbids.
+What is left to try is in the clients: they could hold a refused attachment back until the transaction's links are known, as the ZODB storage does. An application can call `keep` itself.
+`RefusedLinkStoriesTest.aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow` is expected to fail.
