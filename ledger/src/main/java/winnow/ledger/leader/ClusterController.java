@@ -1,6 +1,7 @@
 package winnow.ledger.leader;
 
 import com.google.common.primitives.Longs;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -65,8 +66,8 @@ final class ClusterController {
   }
 
   /** Why the cluster cannot be given this version yet. */
-  Optional<String> objectionToVersion(int version) {
-    Optional<String> objection = UpgradeCheck.objection(version, state.topology(), roster);
+  Optional<String> objectionToVersion(int version, List<String> ledgers) {
+    Optional<String> objection = UpgradeCheck.objection(version, state.topology(), ledgers, roster);
     if (objection.isEmpty() && state.backups().anyLacks(version)) {
       return Optional.of(
           "a backup last ran an older program. Restart it on the new one or, if it has stopped for"

@@ -375,7 +375,7 @@ final class Orders {
     if (version == topology.clusterVersion()) {
       return new Change(effect, Set.of(), () -> {});
     }
-    requireNone(controller.objectionToVersion(version).orElse(""));
+    requireNone(controller.objectionToVersion(version, members.present()).orElse(""));
     return new Change(
         effect, Set.of(), () -> controller.append(topology.withClusterVersion(version)));
   }

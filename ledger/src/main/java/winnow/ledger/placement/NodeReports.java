@@ -146,6 +146,11 @@ public final class NodeReports {
     return heard != null && loop.millis() - heard.atMs < DOWN_MS;
   }
 
+  /** Whether it is up, and has not been told to stop. */
+  public boolean staysUp(String name) {
+    return isUp(name) && Objects.requireNonNull(last(name)).counter(Heartbeat.STOPPING) == 0;
+  }
+
   /** The newest heartbeat of each node that is up. */
   public List<Heartbeat> up() {
     long now = loop.millis();

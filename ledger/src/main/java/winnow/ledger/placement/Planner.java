@@ -184,7 +184,7 @@ public final class Planner {
   private List<Repairs.Gone> gone(Collection<Node> nodes, Set<String> kept) {
     Stream<Repairs.Gone> leaving =
         nodes.stream()
-            .filter(node -> !node.draining())
+            .filter(node -> !isDrained(node))
             .map(Node::member)
             .map(node -> new Repairs.Gone(node, nowMs - roster.absentMs(node.name())));
     return Stream.concat(repairs.gone().stream(), leaving)
@@ -282,11 +282,15 @@ public final class Planner {
    * A node that crashes during its drain has not left: if it were forgotten, it would be refilled.
    */
   private boolean hasLeft(Node node) {
-    Heartbeat last = roster.last(node.member().name());
-    boolean drained = node.draining() && last != null && last.replicas().isEmpty();
     return !node.up()
-        && (drained
+        && (isDrained(node)
             || repairs.givesUp(node.member(), roster.absentMs(node.member().name()), nowMs));
+  }
+
+  /** A node that died before it gave up its copies still has them, whatever was ordered. */
+  private boolean isDrained(Node node) {
+    Heartbeat last = roster.last(node.member().name());
+    return node.draining() && last != null && last.replicas().isEmpty();
   }
 
   private boolean unwanted(Node node) {

@@ -58,9 +58,10 @@ public final class RepairOrders {
         Stream.concat(topology.stores().stream(), topology.collectors().stream())
             .flatMapToInt(IntStream::of)
             .anyMatch(holder -> holder == position);
-    if (holdsCopies || (position >= 0 && topology.nodes().get(position).draining())) {
-      return name
-          + " still has partitions, or a drain to finish. 'winnow drain' replaces its copies at once";
+    if (holdsCopies) {
+      return topology.nodes().get(position).draining()
+          ? name + " is being drained; wait until its copies have been made elsewhere"
+          : name + " still has partitions. 'winnow drain' replaces its copies at once";
     }
     return "";
   }

@@ -5,10 +5,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import winnow.model.Member;
 import winnow.model.Role;
 import winnow.model.Topology;
+import winnow.model.message.Heartbeat;
+import winnow.model.message.ReachCalls;
 import winnow.model.message.Request;
 import winnow.model.message.Status;
 
@@ -17,8 +21,8 @@ import winnow.model.message.Status;
  * now. It needs a majority of the ledger's members, a gateway, and copies of every partition.
  */
 public final class Survival {
-  /** The sound nodes that do one job. */
-  private record Job(Role role, int partition, int placed, List<Member> nodes) {
+  /** The nodes that have one job, and those of them that are known to do it. */
+  private record Job(Role role, int partition, int placed, List<Member> nodes, List<Member> sound) {
     int needs(int copies) {
       return switch (role) {
         case LEDGER -> placed / 2 + 1;
@@ -46,28 +50,41 @@ public final class Survival {
       NodeReports roster,
       Set<String> inDoubt,
       long clockMs) {
+    Predicate<Member> stays = node -> roster.staysUp(node.name()) && !inDoubt.contains(node.name());
     List<Member> members =
-        sound(topology.nodes(Role.LEDGER), inDoubt)
+        membersOf(topology.nodes(Role.LEDGER)).stream()
             .filter(node -> ledgers.contains(node.address()))
-            .filter(node -> roster.caughtUp(node.name(), Request.NODE, clockMs))
             .toList();
-    jobs.add(new Job(Role.LEDGER, 0, ledgers.size(), members));
+    add(
+        Role.LEDGER,
+        0,
+        ledgers.size(),
+        members,
+        stays.and(node -> roster.caughtUp(node.name(), Request.NODE, clockMs)));
     for (Role role : List.of(Role.STORE, Role.COLLECTOR)) {
       for (int number = 0; number < topology.partitions(); number++) {
         int partition = number;
-        List<Topology.Node> placed = topology.copies(role, partition);
-        List<Member> copies =
-            sound(placed, inDoubt)
-                .filter(node -> roster.caughtUp(node.name(), partition, clockMs))
-                .toList();
-        jobs.add(new Job(role, partition, placed.size(), copies));
+        List<Member> copies = membersOf(topology.copies(role, partition));
+        add(
+            role,
+            partition,
+            copies.size(),
+            copies,
+            stays.and(node -> roster.caughtUp(node.name(), partition, clockMs)));
       }
     }
-    List<Member> gateways =
-        sound(topology.nodes(Role.GATEWAY), inDoubt)
-            .filter(node -> roster.isUp(node.name()))
-            .toList();
-    jobs.add(new Job(Role.GATEWAY, 0, gateways.size(), gateways));
+    Set<Member> ready =
+        roster.up().stream()
+            .filter(ReachCalls::isGatewayThatReachesAll)
+            .map(Heartbeat::member)
+            .collect(Collectors.toSet());
+    List<Member> gateways = membersOf(topology.nodes(Role.GATEWAY));
+    add(Role.GATEWAY, 0, gateways.size(), gateways, stays.and(ready::contains));
+  }
+
+  private void add(
+      Role role, int partition, int placed, List<Member> nodes, Predicate<Member> isSound) {
+    jobs.add(new Job(role, partition, placed, nodes, nodes.stream().filter(isSound).toList()));
   }
 
   /** For a standby, whose collectors have nothing to do. */
@@ -77,21 +94,23 @@ public final class Survival {
 
   /**
    * Those whose loss would leave a partition fewer than so many copies, or stop another job. Nodes
-   * come before racks. A job that has no sound node left gives an entry with no name.
+   * come before racks. A job that has no sound node left gives an entry with no name. One that has
+   * too few needs the others too, since they may be doing it unseen.
    */
   public List<Status.Needed> neededFor(int copies) {
     Map<String, Status.Needed> nodes = new LinkedHashMap<>();
     Map<String, Status.Needed> racks = new LinkedHashMap<>();
     for (Job job : jobs) {
-      int sound = job.nodes().size();
-      if (sound == 0) {
+      if (job.sound().isEmpty()) {
         nodes.computeIfAbsent("", name -> new Status.Needed(name, false, job.describe(0)));
+        continue;
       }
       for (Member node : job.nodes()) {
-        long outside = job.nodes().stream().filter(it -> !it.rack().equals(node.rack())).count();
-        if (sound - 1 < job.needs(copies)) {
+        long others = job.sound().stream().filter(it -> !it.equals(node)).count();
+        long outside = job.sound().stream().filter(it -> !it.rack().equals(node.rack())).count();
+        if (others < job.needs(copies)) {
           nodes.computeIfAbsent(
-              node.name(), name -> new Status.Needed(name, false, job.describe(sound - 1L)));
+              node.name(), name -> new Status.Needed(name, false, job.describe(others)));
         }
         if (outside < job.needs(copies) && !node.rack().isEmpty()) {
           racks.computeIfAbsent(
@@ -102,7 +121,7 @@ public final class Survival {
     return Stream.concat(nodes.values().stream(), racks.values().stream()).toList();
   }
 
-  private static Stream<Member> sound(List<Topology.Node> nodes, Set<String> inDoubt) {
-    return nodes.stream().map(Topology.Node::member).filter(node -> !inDoubt.contains(node.name()));
+  private static List<Member> membersOf(List<Topology.Node> nodes) {
+    return nodes.stream().map(Topology.Node::member).toList();
   }
 }

@@ -14,17 +14,30 @@ public final class UpgradeCheck {
 
   private UpgradeCheck() {}
 
-  /** Why the version cannot be raised yet. */
-  public static Optional<String> objection(int version, Topology topology, NodeReports reports) {
-    List<String> behind =
+  /**
+   * Why the version cannot be raised yet.
+   *
+   * @param ledgers the members' addresses. One that has long been silent is no longer among the
+   *     nodes
+   */
+  public static Optional<String> objection(
+      int version, Topology topology, List<String> ledgers, NodeReports reports) {
+    List<Member> known =
         Stream.concat(
                 topology.nodes().stream().map(Topology.Node::member),
                 reports.up().stream().map(Heartbeat::member))
+            .toList();
+    Stream<String> unlisted =
+        ledgers.stream()
+            .filter(address -> known.stream().noneMatch(node -> node.address().equals(address)))
+            .map(address -> "the ledger's member at " + address + " is down");
+    Stream<String> listed =
+        known.stream()
             .map(Member::name)
             .distinct()
             .sorted()
-            .flatMap(name -> objectionOf(name, version, reports).stream())
-            .toList();
+            .flatMap(name -> objectionOf(name, version, reports).stream());
+    List<String> behind = Stream.concat(unlisted, listed).toList();
     if (behind.isEmpty()) {
       return Optional.empty();
     }

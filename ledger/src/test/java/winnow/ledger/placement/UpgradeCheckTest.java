@@ -36,7 +36,7 @@ class UpgradeCheckTest {
   }
 
   private String objection() {
-    return UpgradeCheck.objection(5, TOPOLOGY, reports).orElse("");
+    return UpgradeCheck.objection(5, TOPOLOGY, List.of(), reports).orElse("");
   }
 
   private void hear(Member node, int newest) {

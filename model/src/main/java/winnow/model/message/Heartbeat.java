@@ -65,6 +65,9 @@ public record Heartbeat(
   /** It is 1 while the ledger hears the node, and all its copies serve. */
   public static final String READY = "ready";
 
+  /** A counter that is 1 once the process has been told to stop. */
+  public static final String STOPPING = "stopping";
+
   /** The counter of the newest cluster version that the node's program knows. */
   public static final String NEWEST_CLUSTER_VERSION = "newest_cluster_version";
 

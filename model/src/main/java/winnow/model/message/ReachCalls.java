@@ -1,5 +1,7 @@
 package winnow.model.message;
 
+import winnow.model.Role;
+
 /** How a gateway tells the ledger that a re-link could commit. */
 public final class ReachCalls {
   /** The counter that is 1 unless the ledger's leader answered the last try. */
@@ -19,4 +21,10 @@ public final class ReachCalls {
   public record Reading(long clockMs, long pauseMs) {}
 
   private ReachCalls() {}
+
+  public static boolean isGatewayThatReachesAll(Heartbeat node) {
+    return node.member().role() == Role.GATEWAY
+        && node.counter(LEDGER_UNREACHED) == 0
+        && node.counter(PARTITIONS_UNREACHED) == 0;
+  }
 }

@@ -222,6 +222,7 @@ public final class NodeProcess {
       case COLLECTOR -> Roles.startCollector(host, peers);
       case GATEWAY -> startGateway(host, peers);
     }
+    LAST_STEPS.addFirst(host.counters().get(Heartbeat.STOPPING)::increment);
   }
 
   /** The ledger's leader compares them with the database's. */

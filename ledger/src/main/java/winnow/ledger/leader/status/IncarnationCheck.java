@@ -54,6 +54,9 @@ public final class IncarnationCheck {
 
   private boolean isConfirmed(Member node, Heartbeat.@Nullable Incarnation answer) {
     Heartbeat last = roster.last(node.name());
-    return answer != null && last != null && answer.value() == last.incarnation();
+    return answer != null
+        && last != null
+        && answer.value() == last.incarnation()
+        && last.counter(Heartbeat.STOPPING) == 0;
   }
 }

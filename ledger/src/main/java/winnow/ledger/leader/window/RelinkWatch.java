@@ -147,15 +147,9 @@ public final class RelinkWatch {
   /** Whether a gateway reaches a store of a partition whose stores this leader counts as down. */
   public boolean missesLiveStores() {
     Topology topology = state.topology();
-    return roster.up().stream().anyMatch(RelinkWatch::isGatewayThatReachesAll)
+    return roster.up().stream().anyMatch(ReachCalls::isGatewayThatReachesAll)
         && IntStream.range(0, topology.partitions())
             .mapToObj(partition -> topology.copies(Role.STORE, partition))
             .anyMatch(copies -> !copies.isEmpty() && copies.stream().noneMatch(Topology.Node::up));
-  }
-
-  private static boolean isGatewayThatReachesAll(Heartbeat node) {
-    return node.member().role() == Role.GATEWAY
-        && node.counter(ReachCalls.LEDGER_UNREACHED) == 0
-        && node.counter(ReachCalls.PARTITIONS_UNREACHED) == 0;
   }
 }

@@ -45,7 +45,10 @@ public final class PeerCopier {
   /** Whether the generation that stopped last was the only one, and had nothing in it. */
   private boolean wasEmpty;
 
-  /** Whether a new copy was refused its room, and that empty generation is all that there is. */
+  /**
+   * Whether that empty generation is all that a store has, as while it waits for its turn or for
+   * room.
+   */
   private boolean waitsEmpty;
 
   public PeerCopier(Lane<?> lane, HeldPartition held, CopyRoom copyRoom, PartitionRemoval removal) {
@@ -65,6 +68,7 @@ public final class PeerCopier {
 
   public void noteStopped(boolean empty) {
     wasEmpty = empty;
+    waitsEmpty = empty && lane.role() == Role.STORE;
   }
 
   public boolean waitsEmpty() {

@@ -6,8 +6,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import winnow.collector.index.CollectorTuning;
 import winnow.model.log.LedgerRecord;
+import winnow.model.message.Status;
 import winnow.replica.routing.RoutingCalls;
+import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
 import winnow.world.MemoryDisk;
@@ -37,6 +40,32 @@ class ErasureLagStoriesTest {
       story.world.runFor(1_000);
       assertThat(story.status().erasureLagMs()).isBetween(135_000L, 165_000L);
     }
+  }
+
+  @Test
+  void emptyCopiesThatWaitForTheirTurnHaveNothingToErase() {
+    Story wide =
+        new Story(1, new Layout(1, 0, 3, 1, 1, 32, Story.GRACE_MS, CollectorTuning.STANDARD));
+    wide.folder(200, 300);
+    wide.world.runFor(90_000);
+    Node emptied = wide.fleet.node("store-1");
+    wide.world
+        .wires()
+        .delay(
+            it ->
+                it.from().equals("store-1")
+                        && it.to().startsWith("store-")
+                        && !it.to().equals("store-1")
+                    ? 400
+                    : 0);
+    emptied.wipe();
+    emptied.start();
+
+    wide.world.runFor(25_000);
+
+    Status status = wide.status();
+    assertThat(status.healthy()).as("it is still being filled").isFalse();
+    assertThat(status.erasureLagMs()).isLessThan(10_000);
   }
 
   @Test

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.model.Role;
 import winnow.model.message.Heartbeat;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.model.message.Status;
 import winnow.simulator.cluster.Layout;
@@ -107,6 +109,81 @@ class ZoneStoriesTest {
     assertThat(story.status().nodes()).noneMatch(it -> it.member().name().equals("gateway-2"));
     assertThat(copiesOfHolders()).isEqualTo(copies);
     assertThat(story.present(folder)).hasSize(folder.length);
+  }
+
+  @Test
+  void aGatewayThatReachesNoStoreDoesNotCount() {
+    story.rest.await("health", () -> story.client.status().healthy());
+
+    story.fleet.nodes(Role.STORE).forEach(it -> story.world.wires().cut("gateway-2", it.name()));
+    story.world.runFor(20_000);
+
+    assertThat(resilience().needed()).extracting(Status.Needed::name).contains("gateway-1");
+  }
+
+  @Test
+  void norDoesANodeThatHasBeenToldToStop() {
+    story.rest.await("health", () -> story.client.status().healthy());
+
+    for (String name : List.of("gateway-2", "store-1")) {
+      story.world.host(name).counters().get(Heartbeat.STOPPING).increment();
+    }
+    story.world.runFor(1_000);
+
+    assertThat(resilience().needed()).extracting(Status.Needed::name).contains("gateway-1");
+    assertThat(story.status().healthy()).isFalse();
+  }
+
+  @Test
+  void aMemberThatIsNotHeardMayStillMakeTheMajority() {
+    story.rest.await("health", () -> story.client.status().healthy());
+    String leader = story.status().leader();
+    List<String> others =
+        story.fleet.nodes(Role.LEDGER).stream()
+            .map(Node::name)
+            .filter(it -> !it.equals(leader))
+            .toList();
+
+    crash(others.getFirst());
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.from().equals(others.getLast())
+                    && it.request() instanceof LedgerCalls.Heartbeats);
+    story.world.runFor(10_000);
+
+    assertThat(resilience().busy())
+        .extracting(Status.Needed::name)
+        .contains(leader, others.getLast());
+  }
+
+  @Test
+  void aDeadStoreThatIsDrainedStaysInTheStatusUntilItIsForgotten() {
+    story.folder(100, 100);
+    story.rest.await("health", () -> story.client.status().healthy());
+    story.order(new Order.SetRepairAfter(60_000));
+    crash("store-2");
+    crash("store-3");
+    story.world.runFor(5_000);
+
+    story.order(new Order.Drain("store-2"));
+    story.order(new Order.Drain("store-3"));
+    story.world.runFor(40_000);
+    story.order(new Order.ForgetNode("store-2"));
+    story.world.runFor(40_000);
+
+    assertThat(resilience().gone()).extracting(it -> it.member().name()).containsOnly("store-3");
+  }
+
+  @Test
+  void anUpgradeIsNotFinalizedWhileAMemberHasLongBeenSilent() {
+    Story upgrading = Story.beforeFinalizing();
+    upgrading.fleet.node("ledger-3").machine().crash();
+    upgrading.world.runFor(Heartbeat.DEAD_MS + 20_000);
+
+    assertThatThrownBy(upgrading::finalizeUpgrade).hasMessageContaining("ledger-3 is down");
   }
 
   private Status.Resilience resilience() {
