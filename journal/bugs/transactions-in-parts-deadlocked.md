@@ -6,7 +6,7 @@
 
 The two need different rules, because a validation can be done again and a part cannot.
 
-**Graphs: the youngest gives way** (`GraphRoom`). Its validations are replaced by empty ones, and it loses its locks. It keeps its parts, so its client sees only `UNAVAILABLE`. It then waits until the older one is prepared or gone, or it would take the same room again. A transaction that has already lost its locks gives way first, whatever its age. A prepared one never does.
+**Graphs: the youngest gives way** (`GraphRoom`). Its validations are replaced by empty ones. It keeps its parts and locks, so its client sees only `UNAVAILABLE`. It then waits until the older one is prepared or gone, or it would take the same room again. A transaction that has already lost its locks gives way first, whatever its age. A prepared one never does.
 
 **Places: one can always end** (`Staging.hasPlaceFor`). The places that are left must let the largest unprepared transaction reach the limit of 4,096. So past 4,096 parts in all the others, only the largest grows. A call that is refused for this renews its lease.
 
@@ -17,6 +17,8 @@ The two need different rules, because a validation can be done again and a part 
 | Abort the youngest, for places | The client must send everything again, and no client of 0.5.0 would know to |
 | Leave out transactions that have been silent for a while, when the largest is chosen | With 100 slow clients, each is the largest that is not silent when it calls |
 | A new record for giving way | An empty validation does the same, and 0.5.0 replays it, so this works before finalizing |
+
+**A slip.** At first it lost its locks too. An independent tester (a model) showed that this broke `keepLocks` for a client that was resolving a conflict. Nothing needed it, since the older transaction has all its own locks by then.
 
 **Results.** The two large transactions committed after 9 and 16 s. All 100 small ones committed, in 43 s.
 

@@ -16,7 +16,7 @@ import winnow.model.log.RequestKey;
  *
  * <p>Only validation finds how much a transaction needs, so the room is given out part by part.
  * When it runs short, the youngest unprepared transaction gives way to an older one. It loses its
- * locks and its validations but keeps its parts, so its client only has to repeat the prepare.
+ * validations but keeps its parts and locks, so its client only has to repeat the prepare.
  */
 public final class GraphRoom {
   private final Sequencer sequencer;
@@ -89,9 +89,7 @@ public final class GraphRoom {
   }
 
   private void giveWay(RequestKey request) {
-    if (holders.isValidating(request)) {
-      holders.end(request);
-    }
+    holders.forgetValidated(request);
     state.staged().graphBytes(request).entrySet().stream()
         .filter(part -> part.getValue() > 0)
         .map(Map.Entry::getKey)

@@ -133,6 +133,11 @@ public final class LockHolders {
     return inParts.containsKey(request.withoutContent()) && find(request).isEmpty();
   }
 
+  /** The request, which must not be prepared, keeps its locks. */
+  void forgetValidated(RequestKey request) {
+    inParts.computeIfPresent(request.withoutContent(), (_, parts) -> parts.withNone());
+  }
+
   boolean hasValidated(Commit commit) {
     return validatedParts(commit.request()).filter(parts -> parts.hasAll(commit)).isPresent();
   }

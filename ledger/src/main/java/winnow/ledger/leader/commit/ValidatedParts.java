@@ -41,6 +41,12 @@ final class ValidatedParts {
     request = content;
   }
 
+  ValidatedParts withNone() {
+    ValidatedParts none = new ValidatedParts();
+    none.request = request;
+    return none;
+  }
+
   boolean areFor(RequestKey content) {
     return content.equals(request);
   }

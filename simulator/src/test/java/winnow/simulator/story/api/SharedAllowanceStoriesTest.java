@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,21 @@ class SharedAllowanceStoriesTest {
   }
 
   @Test
+  void oneThatGivesWayWhileItResolvesAConflictKeepsItsLocks() {
+    shrinkTheRoomForGraphs();
+    Staged older = stage(creating(OVER_HALF), 1_000);
+    long contested = story.newId();
+    long version = story.ask(() -> insist(it -> it.commit(creating(new long[] {contested}))));
+    Staged younger =
+        stage(creating(Longs.concat(story.newIds(OVER_HALF), new long[] {contested})), 1_000);
+    assertThat(story.ask(() -> insist(younger::prepare))).isInstanceOf(Api.Conflicts.class);
+
+    assertAllCommit(List.of(story.client.loop().fork(() -> commit(older))));
+
+    assertIsLocked(contested, version);
+  }
+
+  @Test
   void aPreparedOneNeverGivesWay() {
     shrinkTheRoomForGraphs();
     Staged older = stage(creating(OVER_HALF), 1_000);
@@ -103,7 +119,11 @@ class SharedAllowanceStoriesTest {
     story.world.runFor(30_000);
     story.restart(story.fleet.nodes(Role.LEDGER));
 
-    var put = new Api.Put(checked, version, new long[0], new byte[1]);
+    assertIsLocked(checked, version);
+  }
+
+  private void assertIsLocked(long id, long version) {
+    var put = new Api.Put(id, version, new long[0], new byte[1]);
     var rival = new Api.Transaction(creating(0).requestId(), List.of(put), List.of());
     assertThatThrownBy(() -> story.ask(() -> insist(it -> it.commit(rival))))
         .hasMessageContaining("locked");
