@@ -19,7 +19,7 @@ It showed 220 subtrees as 110, with every size wrong, and gave no sign. Whoever 
 | --- | --- | --- |
 | A search by token missed an unlinked upload that showed that token | It looked only at the token's commits that dropped a reference. It now goes on to the others. For a token with over 10,000 commits in the period it says that the list is incomplete | `PreviewsTest` |
 | After an outage of 145 s, a commit of 150 s ago was "about 3 s ago" | Ages are by the windows' clock, which stands still without a leader. Where the TIDs have run further than that clock, the age is given as "at least". The TIDs cannot replace it, since a fast clock makes them jump too | `ExplanationsTest` |
-| After a pause, `winnow-zodb restore --oid` refused every `TOP` of a large Plone folder | Each row is named after its lowest id, which need not be the folder. The command now walks up from any object of the deletion to the item of that name | `test_any_object_of_a_deleted_folder_leads_to_it` |
+| After a pause, `winnow-zodb restore --oid` refused every `TOP` of a large Plone folder | Each row is named after its lowest id, which need not be the folder. The command now walks up from that object to the item of that name, or else down. Walking only up was the first try, and failed on the real site: the folder reached none of its four tops | `test_any_object_of_a_deleted_folder_leads_to_it` |
 
 ## Two on the page
 

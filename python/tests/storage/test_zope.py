@@ -369,7 +369,7 @@ def test_any_object_of_a_deleted_folder_leads_to_it(databases: Databases, home: 
     manifest = databases.client.get(int(blob)).refs[0]
     chunk = databases.client.get(manifest).refs[0]
 
-    assert "nor a deleted item above" in admin(home, "restore", "/other", f"--oid={chunk}")
+    assert "leads to no deleted item" in admin(home, "restore", "/other", f"--oid={chunk}")
     assert "/archive, with 1 item" in admin(home, "restore", "/archive", f"--oid={chunk}")
 
 
@@ -394,3 +394,20 @@ def test_neighbours_that_are_restored_oldest_first_keep_their_order(home: Path) 
         admin(home, "restore", f"/site/{name}")
 
     assert console(home, "print(*app.site.objectIds())") == "a b c d"
+
+
+def test_so_does_an_object_that_only_refers_to_it(home: Path) -> None:
+    key = console(
+        home,
+        """
+        app._setObject("archive", Folder("archive"))
+        key = app.key = PersistentMapping(item=app.archive.aq_base)
+        commit()
+        app._delObject("archive")
+        del app.key
+        commit()
+        print(int.from_bytes(key._p_oid, "big"))
+        """,
+    )
+
+    assert "Restored /archive" in admin(home, "restore", "/archive", f"--oid={key}")

@@ -15,15 +15,13 @@ from zope.component.hooks import setSite
 from zope.component.interfaces import ISite
 
 import winnow
-from winnow._attachments import is_manifest
-from winnow_zodb._bodies import is_record
 from winnow_zodb._serials import oid_of
 from winnow_zodb.trash import TrashError
 from winnow_zodb.trash._deletions import Deletion, has_left_the_window, opened_before
+from winnow_zodb.trash._finding import is_named, item_near
 from winnow_zodb.trash._order import put_in_order
 from winnow_zodb.trash._reverting import revert
 from winnow_zodb.trash._tree import Tree, children, descendants, id_of_item
-from winnow_zodb.trash._use import referrers
 
 
 def restore(app: Any, client: winnow.Client, deletion: Deletion) -> tuple[Any, list[str]]:
@@ -63,7 +61,7 @@ def link(app: Any, client: winnow.Client, path: str, id: int) -> tuple[Any, list
     folder, live = _at(app, above), Tree(app)
     if not 0 <= id < 1 << 63:
         raise TrashError(f"{id} is not an object's id")
-    item = _item(folder, name, _named_above(app, client, id, name, live), live)
+    item = _item(folder, name, item_near(app, client, id, name, live), live)
     missed = _leave_out_the_moved(item, live)
     _add(folder, name, item)
     return item, [*missed, "its place in the order, and Plone's dates, history, comments and links"]
@@ -99,36 +97,6 @@ def _at(app: Any, path: str) -> Any:
     return found
 
 
-def _named_above(app: Any, client: winnow.Client, start: int, name: str, live: Tree) -> int:
-    """The TOP of a large deletion may be any of its objects. This gives the deleted item of that
-    name which reaches it."""
-    ends, since = {0, id_of_item(app), *live.places}, client.read([]).tid
-    named, seen, unread = [], {start}, [start]
-    while unread:
-        if (id := unread.pop()) in ends:
-            continue
-        above = set(referrers(client, id, since))
-        # Only the start can be a chunk of a blob, which may hold any bytes.
-        is_chunk = id == start and any(is_manifest(client.get(it).data) for it in above)
-        is_loadable = not is_chunk and is_record(client.get(id).data)
-        if is_loadable and _is_named(app._p_jar.get(oid_of(id)), name):
-            named.append(id)
-        else:
-            unread += above - seen
-            seen |= above
-    if len(named) > 1:
-        raise TrashError(f"the objects {sorted(named)} are all named {name}; give one as --oid")
-    if named:
-        return named[0]
-    if start in live.places or client.get(start).state == winnow.api.StoredObject.RECLAIMED:
-        return start  # `_item` says why not.
-    raise TrashError(f"neither object {start} nor a deleted item above it is named {name}")
-
-
-def _is_named(item: Any, name: str) -> bool:
-    return hasattr(type(item), "getId") and item.getId() == name
-
-
 def _item(folder: Any, name: str, id: int, live: Tree) -> Any:
     if id in live.places:
         raise TrashError(f"it is not deleted, but at {live.path(id)}")
@@ -138,7 +106,7 @@ def _item(folder: Any, name: str, id: int, live: Tree) -> Any:
         item = folder._p_jar.get(oid_of(id))
     except POSKeyError:
         raise TrashError("it has been reclaimed, so only a backup has it") from None
-    if not _is_named(item, name):
+    if not is_named(item, name):
         raise TrashError(f"object {id} is not named {name}")
     if any("portal_catalog" in children(it) for it in descendants(item)):
         raise TrashError("a whole Plone site is not restored here; use Zope's Undo tab or a backup")

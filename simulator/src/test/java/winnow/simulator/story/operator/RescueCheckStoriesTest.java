@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
 import winnow.gateway.rescue.RescueCheck.Kept;
 import winnow.gateway.rescue.RescueCheck.LeftBehind;
@@ -85,6 +86,20 @@ class RescueCheckStoriesTest extends RescueStories {
     assertThat(refusal).hasMessageContaining("under " + mark);
     long made = story.ask(story.client.relinkCommit(ticket(), mark, ROOT));
     assertThat(check(it -> it.ofRelinkedCommit(mark, made))).isEqualTo(new Kept());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/rescues-reported-a-false-success.md",
+      withExceptions = AssertionError.class)
+  void whatIsLeftBehindNamesTheCommitThatDroppedIt() {
+    long[] folder = story.folder(3, 16);
+    long outer = story.unlink(ROOT, folder[0]);
+    long inner = story.unlink(folder[0], folder[2]);
+
+    undoAndCheck(outer, true);
+
+    assertThat(story.ask(() -> story.client.explain(folder[2])).detachedBy()).isEqualTo(inner);
   }
 
   private Verdict undoAndCheck(long tid, boolean linksOnly) {
