@@ -28,7 +28,7 @@ A call that runs in turns has every step of its fibers queued behind the loop's 
 
 ## Options
 
-None of those that lost was built, so they have reasons and no numbers.
+Only one that lost was tried. The others have reasons and no numbers.
 
 | question | chosen | lost, and why |
 | --- | --- | --- |
@@ -36,12 +36,40 @@ None of those that lost was built, so they have reasons and no numbers.
 | Where is the cost declared? | In the annotation that each request has anyway | A method on 190 records is 900 lines. Nearly all sizes are known only to the handler, so a number of bytes on the request would be a guess |
 | What is queued for the loop? | Each step of the call | Only its start: calls that wait for the log all wake in one turn. A count of calls at once: on one lane, work that never waits is always alone, which is how 0.5.0's bound of 256 was never reached |
 | How long do the others get? | As long as the last slice took, while they have tasks | One turn of the loop: the log then gets a millisecond for each trial of 100 ms. A fixed pause slows large reads on an idle node |
-| Which call goes next? | The type that has had least. Within it the oldest, unless half of its time has passed | First come, first served: in a standing queue each call begins just as its caller leaves, and one flood starves all other questions |
+| Which call goes next? | The type that has had least. Within it the oldest, unless half of its time has passed | First come, first served: in a standing queue each call begins just as its caller leaves, and one flood starves all other questions. At ten times the capacity, in `CallAdmissionTest`, 18 answers came in time, against over 1,100 |
 | May a call ask for more while it holds some? | No. It gives back and starts again | Two such calls wait for each other |
 | Does a reply keep its work's memory? | Only when the replies' share is full | Always: one paused gateway would stop a store's large reads. A connection that reads nothing for five seconds, and whose caller has given up, is now closed |
 | Are `PROMPT` calls dropped too? | No | A loop that is always a second behind would never hear a heartbeat |
 
-**A wrong first choice.** `GetOrphans` was a `QUERY`. A plan of an approval holds memory on one collector while it asks the others for that, so two plans would have waited for each other. It is a `READ` that charges nothing.
+**Two wrong first choices.** `GetOrphans` was a `QUERY`. A plan of an approval holds memory on one collector while it asks the others for that, so two plans would have waited for each other. It is a `READ` that charges nothing.
+So was `GetReferrers`. An undo's many small pages would then have waited for previews and explanations, of which one stayed open for over 25 s under faults. Only a large page is charged now.
+
+**A worry that was checked.** A handler that never ends would keep its charge for good. In 200 seeds six calls were open for over 25 s, and all of them ended.
+
+## What it gains
+
+The testers' scripts, unchanged, on five cores of a crowded machine. The figures for 0.5.0 are the testers' own, on other cores.
+
+| flood | 0.5.0 | now | with ten times the callers |
+| --- | --- | --- | --- |
+| 400 of `list-commits`, after 2.4 million writes | Two members died | All answered in 4 s | All in 44 s |
+| 200 of `log`, and of `plan-undo`, at 256 MiB | Two members died of each | All answered | No death. 1,786 and 1,457 were answered in 15 s |
+| 900 editors of wide lists | About 40 edits. A small commit waited 199 s | 1,270 edits, and 2 s | 5,039 edits, and 11 s |
+| 400 of `plan-undo` | No plan. A small commit waited 74 s | 49 plans, and 1 s | 85 plans, and 1 s |
+
+With 9,000 editors the stores were at times over 15 s behind the log. Probably that is the work of applying the edits that were accepted, each of which loads a list on every copy, but it was not profiled.
+
+## What it costs a commit
+
+CPU of all four nodes for a commit of one write and one new reference, with 200 committers, on the same crowded cores. Each run is the last 90,000 of 360,000 commits, and old and new took turns.
+
+| | runs | median |
+| --- | --- | --- |
+| Before | 98, 115, 103, 108 µs | 106 µs |
+| After | 137, 127, 97, 104 µs | 116 µs |
+
+The ranges overlap, so these runs neither show a cost nor rule out a tenth. A bare call over a socket, with both ends counted, took 3.6, 5.6 and 4.0 µs before, and 3.4, 4.1 and 3.3 µs after.
+A small call gains one object, a few atomic additions and a few readings of the clock. It takes no lock, and no further turn of its loop.
 
 ## What it does not do
 

@@ -30,9 +30,13 @@ import winnow.model.message.IndexCalls;
 import winnow.model.message.Waits;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
+import winnow.runtime.ServedCall;
 
 /** One copy of one index partition, with the services and background work that go with it. */
 final class IndexPartition implements PartitionState<Share> {
+  /** An undo asks for many smaller pages, and must not wait for previews to end. */
+  private static final int MOST_REFERRERS_UNCHARGED = 4_096;
+
   private final Replica replica;
   private final Witness witness;
   private final Index index;
@@ -164,6 +168,10 @@ final class IndexPartition implements PartitionState<Share> {
 
   private IndexCalls.Referrers referrers(IndexCalls.GetReferrers request) {
     replica.awaitPosition(request.need());
+    if (request.limit() > MOST_REFERRERS_UNCHARGED) {
+      // A page is held as it is read, in the encoder's growing buffer, and as it is sent.
+      ServedCall.charge(4L * Long.BYTES * request.limit());
+    }
     long id = request.id();
     index.ahead().rows(id);
     replica.rows().readAhead(() -> index.referrers().spilled(id, request.from(), request.limit()));
