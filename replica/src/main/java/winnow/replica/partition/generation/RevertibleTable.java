@@ -102,24 +102,36 @@ public final class RevertibleTable implements KeyValues {
       table.write(changes);
       return;
     }
-    List<Change> all = new ArrayList<>(changes);
     boolean finishes = changes.stream().anyMatch(BackfillingGeneration::unmarks);
-    if (finishes) {
-      all.add(finish());
-    } else {
-      changes.forEach(change -> keepEarlier(change.key(), all));
-    }
+    List<Change> all = new ArrayList<>(changes);
+    all.addAll(finishes ? List.of(finish()) : keepEarlier(changes));
     table.write(all);
     finished = finishes;
   }
 
-  private void keepEarlier(byte[] key, List<Change> changes) {
-    byte[] earlierKey = earlierKey(key);
-    if (table.get(earlierKey) == null) {
-      byte[] value = table.get(key);
-      changes.add(
-          new Change(earlierKey, value == null ? new byte[0] : Bytes.concat(new byte[1], value)));
+  /**
+   * Saves the rows' first values a page at a time, and returns the last page unwritten. Deleting a
+   * row takes a few bytes, while its first value may have megabytes. A value that is saved ahead of
+   * its change is still the row's own, so a crash in between does no harm.
+   */
+  private List<Change> keepEarlier(List<Change> changes) {
+    List<Change> page = new ArrayList<>();
+    long bytes = 0;
+    for (Change change : changes) {
+      if (bytes >= PAGE_BYTES) {
+        table.write(page);
+        page = new ArrayList<>();
+        bytes = 0;
+      }
+      byte[] earlierKey = earlierKey(change.key());
+      if (table.get(earlierKey) == null) {
+        byte[] value = table.get(change.key());
+        byte[] saved = value == null ? new byte[0] : Bytes.concat(new byte[1], value);
+        page.add(new Change(earlierKey, saved));
+        bytes += saved.length;
+      }
     }
+    return page;
   }
 
   @Override
