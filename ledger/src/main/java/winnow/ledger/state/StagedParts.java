@@ -47,6 +47,8 @@ public final class StagedParts {
   /**
    * All that is staged under one request id. Times are on the log's clock, and a pause of the lease
    * moves both.
+   *
+   * @param sinceMs when the newest part came
    */
   public record Open(RequestKey request, long sinceMs, long untilMs, List<Part> parts) {
     public Optional<Part> part(long name) {

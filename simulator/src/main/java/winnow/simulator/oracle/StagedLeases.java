@@ -24,7 +24,8 @@ import winnow.model.message.Api;
  * any effect that one has before it is prepared.
  */
 final class StagedLeases {
-  private record Lease(long sinceMs, long untilMs, long pausedMs) {}
+  /** {@code sinceMs} is the time of the first part, and {@code newestMs} that of the last. */
+  private record Lease(long sinceMs, long newestMs, long untilMs, long pausedMs) {}
 
   /** By the first 64 bits of their hash, which is all that the log has of them. */
   private final Map<Long, String> requestIds = new HashMap<>();
@@ -63,7 +64,8 @@ final class StagedLeases {
 
   void staged(String id, LedgerRecord.Staged record) {
     names.put(id, record.request().content());
-    open.putIfAbsent(id, new Lease(record.sinceMs(), 0, 0));
+    Lease old = open.getOrDefault(id, new Lease(record.sinceMs(), 0, 0, 0));
+    open.put(id, new Lease(old.sinceMs(), record.sinceMs(), old.untilMs(), old.pausedMs()));
     renewed(record.request(), record.untilMs(), false, 0);
   }
 
@@ -80,11 +82,11 @@ final class StagedLeases {
     long pausedMs = old.pausedMs() + (pause ? untilMs - old.untilMs() : 0);
     if (untilMs < old.untilMs()
         || (pause && pausedMs > nowMs - old.sinceMs())
-        || untilMs > old.sinceMs() + pausedMs + Api.MAX_LEASE_MS) {
+        || untilMs > old.newestMs() + pausedMs + Api.MAX_LEASE_MS) {
       throw new Violation(
           WRONG_ANSWER, "the lease of the parts of " + id + " is shortened or overdrawn");
     }
-    open.put(id, new Lease(old.sinceMs(), untilMs, pausedMs));
+    open.put(id, new Lease(old.sinceMs(), old.newestMs(), untilMs, pausedMs));
     return true;
   }
 

@@ -258,12 +258,10 @@ public final class Staging {
       return new CommitCalls.Overloaded(objection.get());
     }
     counters.get("parts_staged").increment();
-    long sinceMs = staged.find(key).map(Open::sinceMs).orElseGet(clockMs::getAsLong);
+    // Each new part begins the longest lease again, so a transaction may take long to send.
+    long sinceMs = clockMs.getAsLong();
     long untilMs =
-        staged
-            .find(key)
-            .map(open -> extended(open, call.leaseMs()))
-            .orElse(sinceMs + call.leaseMs());
+        Math.max(sinceMs + call.leaseMs(), staged.find(key).map(Open::untilMs).orElse(0L));
     return log(
         key,
         new LedgerRecord.Staged(key, call.amount(), call.content(), sinceMs, untilMs),

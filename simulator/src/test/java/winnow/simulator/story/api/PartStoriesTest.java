@@ -1,12 +1,14 @@
 package winnow.simulator.story.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.ledger.CommitMemory;
 import winnow.model.Role;
 import winnow.model.message.Api;
@@ -186,6 +188,51 @@ class PartStoriesTest {
         new Rewind(story).ask(it -> it.prepare(own, parts, LEASE, (_, work) -> work.get()));
 
     assertThat(vote).isInstanceOf(Api.Prepared.class);
+  }
+
+  @Test
+  void partsLastForAsLongAsNewOnesKeepComing() {
+    assertThat(sendOnePartAMinute(7)).isInstanceOf(Api.Prepared.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/parts-expired-while-they-arrived.md",
+      withExceptions = AssertionError.class)
+  void alsoOnceTheLedgerHasForgottenTheCommitsSinceTheirDate() {
+    assertThatNoException().isThrownBy(() -> sendOnePartAMinute(14));
+  }
+
+  private Api.Vote sendOnePartAMinute(int minutes) {
+    long[] ids = story.newIds(minutes);
+    story.child(ROOT);
+    long date = story.oracle.lastCommit();
+    Api.Transaction whole = story.transaction(16, draft -> draft.create(ids)).sentAfter(date);
+    long[] parts = new long[minutes];
+    for (int i = 0; i < minutes; i++) {
+      Api.Transaction part = writing(whole, whole.writes().get(i)).sentAfter(date);
+      parts[i] = story.ask(() -> story.client.stage(part, LEASE.ms()));
+      story.child(ROOT);
+      story.world.runFor(60_000);
+    }
+    Api.Transaction own = writing(whole).sentAfter(date);
+    return story.ask(() -> story.client.prepare(whole, own, parts, LEASE));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/small-node-was-forgotten.md",
+      withExceptions = AssertionError.class)
+  void theSmallestHeapStillCountsWhileItsNodeIsDownAcrossAnElection() {
+    story.world.host("store-1").counters().get(CommitMemory.HEAP_COUNTER).add(116 << 20);
+    story.world.runFor(1_000);
+    Api.Transaction large = story.transaction(800_000, draft -> draft.create(story.newIds(4)));
+    story.fleet.node("store-1").machine().crash();
+    story.restart(story.fleet.nodes(Role.LEDGER));
+    story.world.runFor(5_000);
+
+    assertThatThrownBy(() -> story.ask(() -> story.client.stage(large, LEASE.ms())))
+        .hasMessageContaining("store-1 can take");
   }
 
   private long[] stageEachWrite(Api.Transaction whole, long leaseMs) {

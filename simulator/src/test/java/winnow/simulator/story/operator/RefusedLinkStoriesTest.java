@@ -1,6 +1,7 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
@@ -129,6 +130,24 @@ class RefusedLinkStoriesTest extends RescueStories {
     story.world.runFor(15_000);
 
     assertThat(story.present(wanted)).containsExactly(wanted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-disk-refuses-a-deletion-that-writes.md",
+      withExceptions = AssertionError.class)
+  void aDeletionThatAlsoSavesASmallPageIsTaken() {
+    long[] video = story.folder(1, 500_000);
+    long page = story.newId();
+    story.world.runFor(10_000);
+    leaveFree(900_000);
+    Api.Transaction small = story.transaction(10_000, draft -> draft.create(page));
+    var root = new Api.Edit(ROOT, new long[] {page}, new long[] {video[0]});
+    var deletion =
+        new Api.Transaction(
+            small.requestId(), small.writes(), List.of(root), List.of(), new byte[0]);
+
+    assertThatNoException().isThrownBy(() -> story.tryOnce(deletion));
   }
 
   private void refuse(Api.Transaction transaction) {
