@@ -33,6 +33,19 @@ A copy that has taken every batch of its build's flood saves a row that says so.
 
 **A wrong guess.** The status at first showed only a copy that had found such a row, and the reading had no deadline. The cluster was then healthy before the copies had looked. It now shows every copy that is not sure.
 
+## Measured
+
+One run on four crowded cores, with 2.4 million objects in 32 partitions. 0.5.0 built the index, and its owner was killed so that there was no flood. The cluster was then upgraded.
+
+| | supports logged | the mend took | a detach of 400,000: calls, and ranks lowered |
+| --- | --- | --- | --- |
+| 0.5.0 after a sound import, in another run | | | 3,057 and 0 |
+| After the upgrade | 335,000 | 14 s | 3,125 and 0 |
+| After a partial build of four partitions | 35,662 | 3 s | 2,940 and 0 |
+
+In that other run, 0.5.0 judged a detach before the upgrade, while it had no supports. The next two detaches still lowered about 50,000 ranks each. Its climbs had probably chosen links from the other archives, and a mend replaces no support.
+The mend has not run on several machines, nor under a load of commits outside the simulator.
+
 ## What is left
 
 A flood still keeps a million objects of a level in each partition, and ends after 512 narrow levels. If it met one of those limits and found nothing new, the copies count as done.

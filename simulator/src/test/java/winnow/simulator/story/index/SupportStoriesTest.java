@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.judge.Judge;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -105,6 +106,21 @@ class SupportStoriesTest {
     story.world.runFor(5 * Story.GRACE_MS);
 
     assertThat(story.present(folder)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/mending-supports.md", withExceptions = AssertionError.class)
+  void theFarEndOfALongChainGetsThemToo() {
+    long[] chain = story.treeWithParentPointers(520, 1);
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    story.order(new Order.Rebuild());
+    story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
+    story.settle();
+    List<CollectorRecord.Lowered> lines = story.watchVerdictLines();
+
+    awaitVerdict(story.unlink(chain[chain.length - 1], chain[chain.length - 2]));
+
+    assertThat(lines).as("objects that were given a support").isEmpty();
   }
 
   @Test
