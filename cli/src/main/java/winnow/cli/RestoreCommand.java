@@ -118,9 +118,6 @@ final class RestoreCommand extends TransferCommand implements Reading {
           "give --follow without --check, --share or --missing-as-lost, and with --finish also --at");
     }
     DirectClient cluster = visit();
-    if (!Follower.canFollow(cluster)) {
-      throw new TransferFailure("this cluster is of an earlier release; start a new one");
-    }
     switch (Follower.stageOf(cluster)) {
       case NO_STANDBY, LOADING -> loadStandby(cluster, access.open(place, this::say));
       case FOLLOWING, PROMOTED -> {}

@@ -27,7 +27,7 @@ public record Assistant(
       throw files.bad("", "holds the backup of another database");
     }
     if (Catalog.isOld(files)) {
-      // Until the upgrade is finalized, the backup takes its scans alone.
+      // The backup has yet to take up this folder of an earlier release.
       return;
     }
     catalog.toScan().stream()

@@ -207,12 +207,8 @@ public final class Backup implements AutoCloseable {
                     .formatted(id)));
   }
 
-  private void noteClusterVersion() {
-    folder.noteClusterVersion(cluster.call(client -> client.cluster().topology().clusterVersion()));
-  }
-
   private void prepare() {
-    noteClusterVersion();
+
     if (folder.catalog().stretches().isEmpty()) {
       log.beginAnew();
     } else if (folder.isFull()) {
@@ -244,7 +240,7 @@ public final class Backup implements AutoCloseable {
 
   private boolean follow() {
     long began = System.nanoTime();
-    noteClusterVersion();
+
     beginBaseIfDue();
     DatedSafeguards dated =
         DatedSafeguards.read(

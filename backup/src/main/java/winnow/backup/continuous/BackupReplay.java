@@ -66,7 +66,7 @@ final class BackupReplay {
   static Standby start(BackedUpState state, long swept, long objects) {
     if (Catalog.isOld(state.files())) {
       throw new TransferFailure(
-          "a standby cannot follow a backup in the format of 0.4.0. Finalize the primary's upgrade, and let its backup take a commit");
+          "a standby cannot follow a backup in the format of 0.4.0. Let the primary's backup take a commit");
     }
     // The sweeps that follow an earlier state may be anywhere in its log.
     boolean isNewest = state.sweptThrough() == Long.MAX_VALUE;

@@ -38,16 +38,9 @@ public final class Follower {
     this.notes = notes;
   }
 
-  /** Whether the cluster's version lets it be a standby. */
-  public static boolean canFollow(DirectClient cluster) {
-    cluster.call(TransferClient::partitions);
-    return cluster.call(client -> client.cluster().topology().clusterVersion()) >= 6;
-  }
-
   public static Stage stageOf(DirectClient cluster) {
-    return canFollow(cluster)
-        ? cluster.askLedger(new StandbyCalls.Get()).stage()
-        : Stage.NO_STANDBY;
+    cluster.call(TransferClient::partitions);
+    return cluster.askLedger(new StandbyCalls.Get()).stage();
   }
 
   /**

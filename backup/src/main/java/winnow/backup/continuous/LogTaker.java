@@ -13,7 +13,6 @@ import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFolder;
 import winnow.backup.folder.LogWriter;
-import winnow.backup.folder.OldLogWriter;
 import winnow.backup.folder.Piece;
 import winnow.backup.folder.Stretch;
 import winnow.ledger.BackupCalls;
@@ -43,7 +42,6 @@ record LogTaker(
     BackupFolder folder,
     Consumer<String> notes,
     LogWriter writer,
-    OldLogWriter oldWriter,
     StepSize size) {
   /** One commit may have millions. */
   private static final int IDS_A_CALL = 1 << 16;
@@ -62,13 +60,7 @@ record LogTaker(
   }
 
   LogTaker(DirectClient cluster, BackupFolder folder, Consumer<String> notes, StepSize size) {
-    this(
-        cluster,
-        folder,
-        notes,
-        new LogWriter(folder.files()),
-        new OldLogWriter(folder.files()),
-        size);
+    this(cluster, folder, notes, new LogWriter(folder.files()), size);
   }
 
   /** Begins a stretch at the newest commit, with a base that owes nothing to earlier ones. */
@@ -107,8 +99,7 @@ record LogTaker(
       return isKept;
     }
     Optional<List<ChangePage.Change>> commits = commits(head.through(), newest);
-    try (LogWriter.Step file =
-        folder.writesOldFormat() ? oldWriter.begin(stretch) : writer.begin(stretch)) {
+    try (LogWriter.Step file = writer.begin(stretch)) {
       if (commits.isPresent() && !copyVersions(commits.get(), file, seen)) {
         return false;
       }
@@ -136,7 +127,7 @@ record LogTaker(
 
   /** So a standby can tell a database without commits from a backup that has stopped. */
   private void noteIdle(Stretch stretch, long position) {
-    if (!folder.writesOldFormat() && position - stretch.head().currentAt() >= IDLE_NOTE_MICROS) {
+    if (position - stretch.head().currentAt() >= IDLE_NOTE_MICROS) {
       folder.update(stretch, it -> it.logged(it.head().stillCurrentAt(position), it.log()));
     }
   }
@@ -255,7 +246,7 @@ record LogTaker(
 
   /** The place is never before the TID, so that losing the TID's history breaks the link. */
   private Stretch.Head headAt(long through, BackupCalls.News news) {
-    boolean isCurrent = through >= news.newest().lastCommit() && !folder.writesOldFormat();
+    boolean isCurrent = through >= news.newest().lastCommit();
     var place = new BackupCalls.Place(news.newest().position(), news.reclaimedInAll());
     return new Stretch.Head(
         through,

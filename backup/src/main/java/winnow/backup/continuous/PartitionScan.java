@@ -4,9 +4,7 @@ import java.util.function.Consumer;
 import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFiles;
-import winnow.backup.folder.OldScanFiles;
 import winnow.backup.folder.Piece;
-import winnow.backup.folder.PieceWriter;
 import winnow.backup.folder.ScanWriter;
 import winnow.backup.folder.Stretch;
 import winnow.store.BulkCalls;
@@ -45,25 +43,6 @@ record PartitionScan(
     for (long next = file.isDone() ? -1 : file.resume(); next >= 0; ) {
       next = file.add(read(partition, next));
     }
-  }
-
-  /**
-   * Copies it whole and alone, in format 4. {@code saveSeen} makes the pass's positions durable.
-   */
-  void copyInOldFormat(int partition, Runnable saveSeen) {
-    OldScanFiles old = new OldScanFiles(files, stretch);
-    if (!old.hasObjectsOf(partition)) {
-      try (PieceWriter file = old.objects(partition)) {
-        for (long next = 0; next >= 0; ) {
-          Piece.Versions page = read(partition, next);
-          file.add(page);
-          next = page.next();
-        }
-        saveSeen.run();
-        file.publish();
-      }
-    }
-    old.addSeenByAssistants(partition, pass.seen());
   }
 
   ScanWriter writerOf(int partition) {

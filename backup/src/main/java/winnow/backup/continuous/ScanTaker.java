@@ -8,10 +8,8 @@ import winnow.backup.DirectClient;
 import winnow.backup.Workers;
 import winnow.backup.folder.BackupFiles;
 import winnow.backup.folder.BackupFolder;
-import winnow.backup.folder.OldScanFiles;
 import winnow.backup.folder.PartWriter;
 import winnow.backup.folder.Piece;
-import winnow.backup.folder.PieceWriter;
 import winnow.backup.folder.Stretch;
 import winnow.backup.storage.BadFile;
 import winnow.model.Position;
@@ -37,25 +35,21 @@ record ScanTaker(
   void take(Stretch stretch) {
     Pass pass = stretch.pass();
     stretch.scan().seen().forEach(pass.seen()::add);
-    boolean isOld = folder.writesOldFormat();
-    long bytes = stretch.hasObjects() ? copyObjects(stretch, pass, isOld) : 0;
+
+    long bytes = stretch.hasObjects() ? copyObjects(stretch, pass) : 0;
     long marker = cluster.call(Passes::mark);
     LedgerCalls.Newest newest = cluster.askLedger(new LedgerCalls.GetNewest());
     // No version that was replaced after this has expired, and nothing reachable here is reclaimed.
     long wholeFrom = Math.max(stretch.start().tid(), newest.oldestSnapshot());
-    long key = isOld ? 0 : BackupFiles.newNameKey();
-    try (PieceWriter file =
-        isOld
-            ? new OldScanFiles(folder.files(), stretch).reclaimed()
-            : new PartWriter(folder.files(), stretch.reclaimedFolder(key))) {
-      cluster.readReclaimed(
-          marker,
-          ids -> {
-            goOn.run();
-            file.add(new Piece.Reclaimed(wholeFrom, ids));
-          });
-      file.publish();
-    }
+    long key = BackupFiles.newNameKey();
+    var file = new PartWriter(folder.files(), stretch.reclaimedFolder(key));
+    cluster.readReclaimed(
+        marker,
+        ids -> {
+          goOn.run();
+          file.add(new Piece.Reclaimed(wholeFrom, ids));
+        });
+    file.publish();
     long clockMs = cluster.askLedger(LedgerCalls.GetMoment.NOW).clockMs();
     pass.seen().add(new Position(marker, newest.term()));
     pass.seen().add(newest.end());
@@ -81,7 +75,7 @@ record ScanTaker(
   }
 
   /** Returns their size. It waits for no {@link Assistant}, but joins those that are not done. */
-  private long copyObjects(Stretch stretch, Pass pass, boolean isOld) {
+  private long copyObjects(Stretch stretch, Pass pass) {
     Runnable ifWanted =
         () -> {
           goOn.run();
@@ -89,14 +83,6 @@ record ScanTaker(
         };
     var scan = new PartitionScan(cluster, folder.files(), stretch, pass, limit, notes, ifWanted);
     int partitions = folder.catalog().partitions();
-    // If these are of a lost history, the log's next step begins anew.
-    Runnable saveSeen = () -> folder.update(stretch, it -> it.scanning(pass.seen().bounds()));
-    if (isOld) {
-      Workers.each(
-          partitions, Workers.READERS, partition -> scan.copyInOldFormat(partition, saveSeen));
-      saveSeen.run();
-      return 0;
-    }
     AtomicLong bytes = new AtomicLong();
     try {
       scan.copyUnclaimed(partitions);
@@ -115,7 +101,8 @@ record ScanTaker(
       requireAmong(folder.catalog().toScan(), stretch);
       throw e;
     }
-    saveSeen.run();
+    // If these are of a lost history, the log's next step begins anew.
+    folder.update(stretch, it -> it.scanning(pass.seen().bounds()));
     return bytes.get();
   }
 

@@ -31,7 +31,7 @@ public final class BackupFolder implements AutoCloseable {
           FolderStorage.NAMING_LOCK,
           CatalogFiles.FOLDER,
           CatalogFiles.OLD + ".partial",
-          CatalogFiles.OLD + OldFileWriter.UNPUBLISHED,
+          CatalogFiles.OLD + ".second.partial",
           "lost+found");
   private static final Pattern STRETCH =
       Pattern.compile("(\\p{Nd}{6,9})-(base|more)-\\p{XDigit}{16}");
@@ -42,8 +42,6 @@ public final class BackupFolder implements AutoCloseable {
   private final Deletions deletions;
   private final Consumer<String> notes;
   private volatile Catalog catalog;
-  private volatile boolean writesOldFormat;
-  private boolean isFinalized;
 
   private BackupFolder(
       BackupFiles files,
@@ -92,24 +90,6 @@ public final class BackupFolder implements AutoCloseable {
 
   public Catalog catalog() {
     return catalog;
-  }
-
-  /**
-   * To be called before the first write, and from then on whenever the version may have risen.
-   * Until the upgrade is finalized, a place that 0.4.0 could use stays in its format.
-   */
-  public synchronized void noteClusterVersion(int version) {
-    isFinalized |= version >= BackupFiles.SCHEMA;
-    writesOldFormat =
-        !isFinalized
-            && catalogFiles.hasNoGeneration()
-            && files.storage().folder().isPresent()
-            && files.key().isEmpty();
-  }
-
-  /** Once it is false, it stays so. Files that were begun in format 4 may still be finished. */
-  public boolean writesOldFormat() {
-    return writesOldFormat;
   }
 
   /** See {@link Storage.Writer#reportAs}. */
@@ -184,7 +164,7 @@ public final class BackupFolder implements AutoCloseable {
       }
     }
     synchronized (this) {
-      if (!catalogFiles.bothHold(catalog, writesOldFormat)) {
+      if (!catalogFiles.bothHold(catalog)) {
         save(catalog);
       }
     }
@@ -276,12 +256,7 @@ public final class BackupFolder implements AutoCloseable {
       makeRoom(it -> it.withDamageBefore(base), deleteTheOthers);
       deleteTheOthers.run();
       String key = HexFormat.of().toHexDigits(BackupFiles.newNameKey());
-      try (PieceWriter file =
-          writesOldFormat
-              ? OldFileWriter.whole(files, base.oldRescuedFile())
-              : new PartWriter(files, base.rescuedFolder() + "/" + key)) {
-        bodies.save(file, holders, goOn);
-      }
+      bodies.save(new PartWriter(files, base.rescuedFolder() + "/" + key), holders, goOn);
       listRescued(base);
     }
   }
@@ -298,10 +273,10 @@ public final class BackupFolder implements AutoCloseable {
       } catch (BadFile _) {
         // The disk may be full. If it has failed instead, so does this.
         try {
-          catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
+          catalogFiles.writeOnAFullDisk(rest);
         } catch (BadFile _) {
           deletion.run();
-          catalogFiles.writeOnAFullDisk(rest, writesOldFormat);
+          catalogFiles.writeOnAFullDisk(rest);
         }
         catalog = rest;
       }
@@ -343,12 +318,7 @@ public final class BackupFolder implements AutoCloseable {
   }
 
   private void save(Catalog next) {
-    if (writesOldFormat) {
-      catalogFiles.writeOld(next, false);
-      catalogFiles.writeOld(next, true);
-    } else {
-      catalogFiles.write(next);
-    }
+    catalogFiles.write(next);
     catalog = next;
   }
 }

@@ -83,43 +83,24 @@ final class CatalogFiles {
     endWrite();
   }
 
-  /** Whether the last reading found no catalog, or one from before format 5. */
-  boolean hasNoGeneration() {
-    return generation == 0;
-  }
-
-  /** Replaces one of the two files of a catalog in format 4. */
-  void writeOld(Catalog catalog, boolean copy) {
-    try (PieceWriter file = OldFileWriter.whole(files, copy ? OLD + COPY : OLD)) {
-      file.add(new Piece.Contents(catalog));
-      file.publish();
-    }
-  }
-
   /**
    * Gives the room of the copy, and of what a failed write has left, to a catalog that is smaller.
    * The next write brings the copy back.
    */
-  void writeOnAFullDisk(Catalog catalog, boolean inOldFormat) {
+  void writeOnAFullDisk(Catalog catalog) {
     String first = generation == 0 ? OLD : nameOf(generation);
     // The copy goes only if the first is sound.
     var _ = generation == 0 ? readOld(first) : readOne(first);
     deleteOlder();
     delete(generation == 0 ? "" : FOLDER, first.substring(first.indexOf('/') + 1) + COPY);
-    if (inOldFormat) {
-      writeOld(catalog, false);
-    } else {
-      writeFirst(catalog);
-      endWrite();
-    }
+    writeFirst(catalog);
+    endWrite();
   }
 
-  boolean bothHold(Catalog catalog, boolean inOldFormat) {
+  boolean bothHold(Catalog catalog) {
     try {
-      return inOldFormat
-          ? readOld(OLD).equals(catalog) && readOld(OLD + COPY).equals(catalog)
-          : readOne(nameOf(generation)).equals(catalog)
-              && readOne(nameOf(generation) + COPY).equals(catalog);
+      return readOne(nameOf(generation)).equals(catalog)
+          && readOne(nameOf(generation) + COPY).equals(catalog);
     } catch (BadFile _) {
       return false;
     }

@@ -38,7 +38,7 @@ public final class LogWriter {
     last = null;
     if (before != null && !log.isEmpty() && goesOn(before, stretch)) {
       requireNewestPart(before);
-      return new StepInParts(log, before);
+      return new Step(log, before);
     }
     if (before != null && before.parts().size() >= LEAST_INDEXED_PARTS) {
       new IndexedFile(files, before.folder()).writeIndex(before.parts());
@@ -47,8 +47,7 @@ public final class LogWriter {
     log.add(
         new Stretch.LogFile(
             stretch.head().through(), now, Extent.NONE, BackupFiles.newNameKey(), 0));
-    return new StepInParts(
-        log, new Written(stretch.logFile(log.size() - 1, log.getLast()), List.of()));
+    return new Step(log, new Written(stretch.logFile(log.size() - 1, log.getLast()), List.of()));
   }
 
   private static boolean goesOn(Written file, Stretch stretch) {
@@ -57,7 +56,7 @@ public final class LogWriter {
         && !hasEnded(stretch.log().getLast());
   }
 
-  static boolean hasEnded(Stretch.LogFile file) {
+  private static boolean hasEnded(Stretch.LogFile file) {
     return Math.abs(System.currentTimeMillis() - file.begunMs()) >= FILE_SPAN.toMillis();
   }
 
@@ -72,31 +71,20 @@ public final class LogWriter {
   }
 
   /** What was added to a step does not count, unless the step is finished before it is closed. */
-  public interface Step extends AutoCloseable {
-    /** From any thread. Each object's versions must come in the order of their TIDs. */
-    void add(Piece piece);
-
-    /** Makes it durable, and then has the catalog take the stretch's log as it is now. */
-    void finish(Consumer<List<Stretch.LogFile>> listing);
-
-    @Override
-    void close();
-  }
-
-  private final class StepInParts implements Step {
+  public final class Step implements AutoCloseable {
     private final List<Stretch.LogFile> log;
     private final Written file;
     private final PartWriter parts;
     private boolean mayBeListed;
 
-    private StepInParts(List<Stretch.LogFile> log, Written file) {
+    private Step(List<Stretch.LogFile> log, Written file) {
       this.log = log;
       this.file = file;
       parts = new PartWriter(files, file.folder(), file.parts().size());
       lists.begin(file.folder(), log.getLast().durable());
     }
 
-    @Override
+    /** From any thread. Each object's versions must come in the order of their TIDs. */
     public void add(Piece piece) {
       if (piece instanceof Piece.Edited answer) {
         lists.write(answer, parts::add);
@@ -105,7 +93,7 @@ public final class LogWriter {
       }
     }
 
-    @Override
+    /** Makes it durable, and then has the catalog take the stretch's log as it is now. */
     public void finish(Consumer<List<Stretch.LogFile>> listing) {
       List<Part> all = Stream.concat(file.parts().stream(), parts.flush().stream()).toList();
       Stretch.LogFile was = log.removeLast();

@@ -19,9 +19,9 @@ import winnow.runtime.Network;
  * @param durable for a file of the log, the part that counts. Any other has a {@link Piece.End}
  */
 record OldFile(BackupFiles files, String name, Optional<Extent> durable) implements BackupFile {
-  static final int FIRST = BackupFiles.SIGNATURE.length + 1;
-  static final int HEAD_BYTES = 2 * Integer.BYTES;
-  static final Codec<Piece> PIECE = Codec.of(Piece.class);
+  private static final int FIRST = BackupFiles.SIGNATURE.length + 1;
+  private static final int HEAD_BYTES = 2 * Integer.BYTES;
+  private static final Codec<Piece> PIECE = Codec.of(Piece.class);
 
   OldFile(BackupFiles files, String name) {
     this(files, name, Optional.empty());
@@ -59,17 +59,11 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
     files.storage().deleteFile(storedName());
   }
 
-  /** Reads a whole file from the disk, while it is still stored under another name. */
-  static void readBack(BackupFiles files, String name, String storedAs) {
-    files.storage().dropFromCache(storedAs);
-    new Reader(files, name, storedAs).readToTheEnd(_ -> {});
-  }
-
   /**
    * It covers the frame's place too. A label is sound anywhere, so that errors can quote it. From
    * format 3 on, the label's also covers the file's version.
    */
-  static int checksum(String name, int version, long offset, byte[] piece) {
+  private static int checksum(String name, int version, long offset, byte[] piece) {
     CRC32C crc = new CRC32C();
     if (offset == FIRST && version >= 3) {
       crc.update(version);
@@ -89,22 +83,17 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
 
     private final BackupFiles files;
     private final String name;
-    private final String storedAs;
+
     private final int version;
 
     /** What has been passed. */
     private Extent read = new Extent(FIRST, 0);
 
-    Reader(BackupFiles files, String name) {
-      this(files, name, name);
-    }
-
     /** Passes the label. */
-    Reader(BackupFiles files, String name, String storedAs) {
-      this.storedAs = storedAs;
+    Reader(BackupFiles files, String name) {
       this.files = files;
       this.name = name;
-      version = files.versionOf(name, files.storage().read(storedAs, 0, FIRST));
+      version = files.versionOf(name, files.storage().read(name, 0, FIRST));
       files.requireKeyIf(false, name);
       if (!next().equals(new Piece.Label(name))) {
         throw files.bad(name, BadFile.FOREIGN);
@@ -172,7 +161,7 @@ record OldFile(BackupFiles files, String name, Optional<Extent> durable) impleme
     }
 
     private byte[] bytesAt(long offset, int length) {
-      byte[] bytes = files.storage().read(storedAs, offset, length);
+      byte[] bytes = files.storage().read(name, offset, length);
       if (bytes.length < length) {
         throw files.bad(name, BadFile.CUT + ", or is damaged before byte " + offset);
       }

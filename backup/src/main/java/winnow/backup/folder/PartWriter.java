@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * Writes pieces into numbered parts, in a folder that nobody else writes. Several threads may add
  * at once, and each stores the part that it has filled while the others go on.
  */
-public final class PartWriter implements PieceWriter {
+public final class PartWriter {
   private record Numbered(int number, Draft draft) {}
 
   private final BackupFiles files;
@@ -36,7 +36,6 @@ public final class PartWriter implements PieceWriter {
     return String.format(Locale.ROOT, "%s/%06d", folder, number);
   }
 
-  @Override
   public void add(Piece piece) {
     Numbered full;
     synchronized (this) {
@@ -49,8 +48,7 @@ public final class PartWriter implements PieceWriter {
     store(full);
   }
 
-  /** It becomes an {@link IndexedFile}. */
-  @Override
+  /** Once nothing is being added: it becomes an {@link IndexedFile}. */
   public void publish() {
     new IndexedFile(files, folder).writeIndex(flush());
   }

@@ -76,7 +76,7 @@ public final class RescuedBodies {
     return holders;
   }
 
-  void save(PieceWriter file, List<BackupFile> holders, Runnable goOn) {
+  void save(PartWriter file, List<BackupFile> holders, Runnable goOn) {
     try {
       holders.forEach(holder -> takeFrom(holder, wanted, goOn, version -> copy(version, file)));
       file.publish();
@@ -114,7 +114,7 @@ public final class RescuedBodies {
             });
   }
 
-  private static void copy(BulkCalls.Version version, PieceWriter file) {
+  private static void copy(BulkCalls.Version version, PartWriter file) {
     try {
       file.add(new Piece.Versions(List.of(version), new IdSet(), 0));
     } catch (BadFile e) {

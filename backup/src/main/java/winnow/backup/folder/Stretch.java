@@ -210,11 +210,11 @@ public record Stretch(
     return path("lost-bodies");
   }
 
-  String oldObjectsFile(int partition) {
+  private String oldObjectsFile(int partition) {
     return path("objects-%04d", partition);
   }
 
-  String oldReclaimedFile() {
+  private String oldReclaimedFile() {
     return path("reclaimed");
   }
 

@@ -16,7 +16,6 @@
  * random, so that an attempt which failed never takes a name that the next one needs. The catalog
  * lists a file only once that is durable.
  *
- * <p>Until an upgrade from 0.4.0 is finalized, a folder gets that release's files instead. The
- * classes whose names begin with Old read and write those.
+ * <p>{@link OldFile} reads the files of 0.4.0 and earlier releases.
  */
 package winnow.backup.folder;

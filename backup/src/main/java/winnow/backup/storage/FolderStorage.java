@@ -20,7 +20,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -203,11 +202,6 @@ public final class FolderStorage implements Storage {
   @Override
   public boolean isRemote() {
     return false;
-  }
-
-  @Override
-  public Optional<Path> folder() {
-    return Optional.of(root);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package winnow.backup.storage;
 
-import java.nio.file.Path;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.function.LongConsumer;
@@ -52,11 +50,6 @@ public interface Storage {
 
   /** Whether calls take long and cost money, and the store guards the files against decay. */
   boolean isRemote();
-
-  /** Its path, if it is one. Only format 4 needs that, since its files grow and are replaced. */
-  default Optional<Path> folder() {
-    return Optional.empty();
-  }
 
   /** For an operator: a file's path or URL. */
   String describe(String name);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,16 +181,21 @@ class BackupReplayTest {
   }
 
   @Test
-  void aFolderInTheOldFormatIsRefusedBeforeTheLoadEvenIfItHasNoLogYet(@TempDir Path other) {
-    BackupFiles oldFiles = BackupFiles.in(other);
-    try (BackupFolder old = BackupFolder.open(oldFiles, 1, 1, _ -> {})) {
-      old.noteClusterVersion(5);
-      old.beginAnew(head(), 0);
-      Catalog catalog = old.catalog();
-      var state = new BackedUpState(oldFiles, catalog, catalog.stretches(), clock, Long.MAX_VALUE);
-
-      assertThatThrownBy(() -> BackupReplay.start(state, 0, 0)).hasMessageContaining("Finalize");
+  void aFolderInTheOldFormatIsRefusedBeforeTheLoadEvenIfItHasNoLogYet(@TempDir Path other)
+      throws IOException {
+    try (FileSystem zip =
+        FileSystems.newFileSystem(Path.of("src/test/resources/backups/0.2.0.zip"))) {
+      Files.copy(zip.getPath("second/catalog"), other.resolve("catalog"));
     }
+    BackupFiles oldFiles = BackupFiles.in(other);
+    Catalog catalog = Catalog.read(oldFiles);
+    Stretch base = catalog.stretches().getFirst();
+    var state =
+        new BackedUpState(
+            oldFiles, catalog, List.of(base.logged(base.head(), List.of())), clock, Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> BackupReplay.start(state, 0, 0))
+        .hasMessageContaining("a backup in the format of 0.4.0");
   }
 
   @Test
