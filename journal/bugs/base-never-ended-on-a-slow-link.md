@@ -8,6 +8,8 @@
 
 **Fix.** Uploads and downloads may take any time. `WatchedUpload` gives one up after two minutes in which no byte was taken, and a download has its socket's timeout. The client has the library's `LegacyMd5Plugin`.
 
+**A wrong guess.** Removing the five minutes was not enough, and the tester's script failed as before. With the library's retries switched off, an upload showed a second cause: "Read timed out". The last bytes still lay in the socket's buffer, and the server could not answer within 15 s. Large uploads now have a client without that timeout. A stall may last as long as the upload had taken until then, if that is over two minutes. So a server that falls silent during a large upload is noticed later than before.
+
 **Option that lost.** Fewer uploads at once would only move the least speed, and would slow down fast links.
 
-**Tests.** `WatchedUploadTest`, and `BucketFaultsTest.aServerThatDemandsTheOlderChecksumDeletes`. No test of the suite shows the five minutes themselves.
+**Tests.** `WatchedUploadTest`, and in `BucketFaultsTest`, `aLargeUploadOutlastsTheSilenceOfALinkThatHasBufferedIt` and `aServerThatDemandsTheOlderChecksumDeletes`. No test of the suite shows the five minutes themselves.

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.cli.FaultyProxy.refusal;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -155,6 +159,29 @@ class BucketFaultsTest {
     proxy.answers = _ -> Optional.of("HTTP/1.1 200 OK\r\nContent-Length: 500\r\n\r\n");
 
     assertIsAnOutage(() -> files.storage().list(""));
+  }
+
+  @Test
+  void aLargeUploadOutlastsTheSilenceOfALinkThatHasBufferedIt() {
+    byte[] large = new byte[70 << 10];
+    Arrays.fill(large, 60 << 10, large.length, (byte) '#');
+    AtomicInteger attempts = new AtomicInteger();
+    AtomicBoolean isSlow = new AtomicBoolean(true);
+    proxy.faults =
+        sent -> {
+          if (sent.startsWith("PUT")) {
+            attempts.incrementAndGet();
+          }
+          if (sent.contains("####") && isSlow.getAndSet(false)) {
+            // Any other call is given up after 15 s.
+            Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(17));
+          }
+          return FaultyProxy.Fault.NONE;
+        };
+
+    assertThat(files.storage().create("large", large)).isTrue();
+
+    assertThat(attempts).hasValue(1);
   }
 
   @Test

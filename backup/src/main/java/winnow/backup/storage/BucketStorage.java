@@ -53,6 +53,7 @@ public final class BucketStorage implements Storage {
   public static final String PROBE = "probe-";
 
   private static final int CONNECTIONS = 128;
+  private static final int LARGE_BYTES = 64 << 10;
   private static final int DELETED_A_CALL = 1_000;
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
@@ -81,21 +82,32 @@ public final class BucketStorage implements Storage {
   private final Patience patience;
   private final S3Client s3;
 
+  /**
+   * For large uploads. A slow link may take minutes to empty the socket's buffer, and the server is
+   * silent until then, so only {@link WatchedUpload} gives these up.
+   */
+  private final S3Client patientS3;
+
   /** Without an endpoint, the library's usual settings name the server and the region. */
   public BucketStorage(BucketAddress address, Optional<URI> endpoint, Patience patience) {
     this.patience = patience;
     this.address = address;
     this.endpoint = endpoint;
+    s3 = connect(SILENCE);
+    patientS3 = connect(Duration.ofDays(1));
+  }
+
+  private S3Client connect(Duration silence) {
     S3ClientBuilder client =
         S3Client.builder()
             // Some servers delete nothing without this checksum.
             .addPlugin(LegacyMd5Plugin.create())
             .httpClientBuilder(
-                Apache5HttpClient.builder().maxConnections(CONNECTIONS).socketTimeout(SILENCE))
+                Apache5HttpClient.builder().maxConnections(CONNECTIONS).socketTimeout(silence))
             .overrideConfiguration(calls -> calls.apiCallAttemptTimeout(LONGEST_ATTEMPT));
     endpoint.ifPresent(
         server -> client.endpointOverride(server).forcePathStyle(true).region(configuredRegion()));
-    s3 = callOnce("reach", "", client::build);
+    return callOnce("reach", "", client::build);
   }
 
   /** The machine's own region says nothing about another server, so nobody is asked for it. */
@@ -132,8 +144,9 @@ public final class BucketStorage implements Storage {
     var request =
         condition.andThen(
             it -> it.bucket(address.bucket()).key(key(name)).overrideConfiguration(ANY_TIME));
+    S3Client client = bytes.length < LARGE_BYTES ? s3 : patientS3;
     try {
-      new WatchedUpload(bytes, Ticker.systemTicker()).send(body -> s3.putObject(request, body));
+      new WatchedUpload(bytes, Ticker.systemTicker()).send(body -> client.putObject(request, body));
     } catch (S3Exception e) {
       if (hasStatus(e, NO_ROOM) || codeOf(e).endsWith("QuotaExceeded")) {
         throw new BadFile(this, name, "cannot be written: " + reasonOf(e));

@@ -24,12 +24,14 @@ final class WatchedUpload {
 
   private final byte[] bytes;
   private final Ticker ticker;
+  private final long begunNanos;
   private volatile long movedNanos;
 
   WatchedUpload(byte[] bytes, Ticker ticker) {
     this.bytes = bytes;
     this.ticker = ticker;
-    movedNanos = ticker.read();
+    begunNanos = ticker.read();
+    movedNanos = begunNanos;
   }
 
   /** Throws what the call does, or a {@link RetryableException} after a stall. */
@@ -40,7 +42,8 @@ final class WatchedUpload {
     // Interrupting a virtual thread closes the socket that it waits for.
     Thread.startVirtualThread(upload);
     while (!hasEnded(upload)) {
-      if (ticker.read() - movedNanos > LONGEST_STALL.toNanos()) {
+      // What the socket has buffered may take as long to send as all before it did.
+      if (ticker.read() - movedNanos > Math.max(LONGEST_STALL.toNanos(), movedNanos - begunNanos)) {
         upload.cancel(true);
         throw RetryableException.create("the server has stopped taking its bytes");
       }
