@@ -35,3 +35,8 @@ An upload comes before the commit that attaches it, and that commit may link any
 To give such an orphan a whole window, the cluster would have to keep every orphan for a window after each refused upload. A site whose editors keep uploading would then never free its disk, which `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` forbids.
 What is left to try is in the clients: they could hold a refused attachment back until the transaction's links are known, as the ZODB storage does. An application can call `keep` itself.
 `RefusedLinkStoriesTest.aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow` is expected to fail.
+
+## Still open: a kept orphan counts as overdue
+
+Only the ledger's gate knows these orphans. The collector finds them due, so they count in the reclaim lag, and `explain` says that the next sweep takes them.
+The index would have to learn from the log when their windows begin again. `RefusedLinkStoriesTest.aKeptOrphanIsNotOverdue` is expected to fail.

@@ -150,6 +150,18 @@ class RefusedLinkStoriesTest extends RescueStories {
     assertThatNoException().isThrownBy(() -> story.tryOnce(deletion));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-disk-dropped-refused-links.md",
+      withExceptions = AssertionError.class)
+  void aKeptOrphanIsNotOverdue() {
+    leaveFree(600_000);
+    keep(wanted);
+    story.world.runFor(120_000);
+
+    assertThat(story.status().reclaimLagMs()).isLessThan(60_000);
+  }
+
   private void refuse(Api.Transaction transaction) {
     assertThatThrownBy(() -> story.tryOnce(transaction)).hasMessageContaining("is full");
   }
