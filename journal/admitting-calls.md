@@ -59,6 +59,9 @@ The testers' scripts, unchanged, on five cores of a crowded machine. The figures
 
 With 9,000 editors the stores were at times over 15 s behind the log. Probably that is the work of applying the edits that were accepted, each of which loads a list on every copy, but it was not profiled.
 
+Nineteen of `EveryCallTest`'s floods of reads and questions were also run at once, by hand, with 2,850 callers on the same five cores as the nodes. No node of 256 MiB died in the two minutes that were watched.
+But a small read and commit took from 0.7 to 27 s. The gateway was the busiest process. Where they waited was not measured.
+
 ## What it costs a commit
 
 CPU of all four nodes for a commit of one write and one new reference, with 200 committers, on the same crowded cores. Each run is the last 90,000 of 360,000 commits, and old and new took turns.

@@ -22,6 +22,7 @@ import winnow.v1.AddTokenRequest;
 import winnow.v1.ApproveSweepRequest;
 import winnow.v1.AuditRequest;
 import winnow.v1.ChangesRequest;
+import winnow.v1.CheckRescueRequest;
 import winnow.v1.CommitRequest;
 import winnow.v1.DeclareRequest;
 import winnow.v1.DrainRequest;
@@ -72,11 +73,13 @@ final class Floods {
   private static final int MOST_KEPT = 100_000;
   private static final int PIPED_CALLS = 16;
 
+  private final WinnowClient client;
   private final LargeContents contents;
   private final StatusReply status;
   private final Supplier<Long> firstEditAfter;
 
   Floods(WinnowClient client, LargeContents contents) {
+    this.client = client;
     this.contents = contents;
     status = client.status();
     firstEditAfter = Suppliers.memoize(() -> client.status().getTid());
@@ -207,7 +210,20 @@ final class Floods {
                     .setUnder(contents.noted)
                     .build())
             .endingIn(OK, INVALID_ARGUMENT),
-        Flood.of(OperatorGrpc.getUndoMethod(), undo(contents.detach)).endingIn(OK, ABORTED));
+        Flood.of(OperatorGrpc.getUndoMethod(), undo(contents.detach)).endingIn(OK, ABORTED),
+        checkOf(CheckRescueRequest.newBuilder().setRelink(relink)),
+        checkOf(
+            CheckRescueRequest.newBuilder()
+                .setRelinkCommit(RelinkCommitRequest.newBuilder().setCommit(contents.detach))),
+        checkOf(CheckRescueRequest.newBuilder().setUndo(undo(contents.detach))));
+  }
+
+  /** The last commit before its flood stands for the rescue. */
+  private Flood<?> checkOf(CheckRescueRequest.Builder rescue) {
+    Supplier<CheckRescueRequest> request =
+        Suppliers.memoize(
+            () -> rescue.setTid(client.read(contents.bystander).getVersion()).build());
+    return Flood.varying(OperatorGrpc.getCheckRescueMethod(), _ -> request.get());
   }
 
   /** An order that would take the only store or ledger member away is refused. */
