@@ -23,7 +23,9 @@
 | Log an expiry five seconds early, so that no lease outlasts it | Tokens would end before their time |
 | Answer no gateway after a restart of the ledger until half of the stores serve | Named tokens could not even ask for the status while stores are down |
 
-**Cost.** While some token has an expiry, the leader asks the members for the time once a second. If most of their clocks jump forward, as a single member's can, the tokens that they pass stay dead and must be replaced.
+The first fix stopped asking for the time when no token was left to expire. After a jump forward had ended them all, it kept the wrong time, and refused every new token with an expiry. An independent tester (a model) found that.
+
+**Cost.** Once some token has had an expiry in its term, the leader asks the members for the time once a second. If most of their clocks jump forward, as a single member's can, the tokens that they pass stay dead and must be replaced.
 While no majority answers in a term, as early in a rolling upgrade, the leader goes by its own clock and logs no expiry.
 
 **Tests.** `TokenExpiryStoriesTest`, `TokenImportTest`, and in `NamedTokensTest` `noTokenIsRefusedAsExpiredBeforeTheLedgerHasSaidSo` and `aRevocationThatTheLedgerHasLostHoldsAndIsOrderedAgain`.

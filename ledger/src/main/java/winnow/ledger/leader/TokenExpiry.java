@@ -69,7 +69,9 @@ public final class TokenExpiry {
 
   /** In a fiber: logs the expiries that are due, and returns the time up to which it has. */
   long settle() {
-    if (state.tokens().someWillExpire() && loop.millis() >= compareAtMs) {
+    // Once it has a time, it must follow the clocks when they are corrected.
+    boolean needsTheTime = state.tokens().someWillExpire() || offsetMs.isPresent();
+    if (needsTheTime && loop.millis() >= compareAtMs) {
       compareAtMs = loop.millis() + COMPARE_EVERY_MS;
       comparison = loop.fork(this::compare);
     }

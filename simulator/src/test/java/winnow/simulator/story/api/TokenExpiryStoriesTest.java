@@ -44,6 +44,23 @@ class TokenExpiryStoriesTest {
     assertThat(hasExpired()).isTrue();
   }
 
+  @Test
+  void tokensCanBeAddedOnceAJumpThatEndedAllOthersIsCorrected() {
+    addWithLifetime("a", 20_000);
+    long beforeMs = tokens().wallMs();
+    for (long jumpMs : new long[] {HOUR_MS, -HOUR_MS}) {
+      story.fleet.nodes(Role.LEDGER).forEach(member -> member.machine().jumpClock(jumpMs));
+      story.world.runFor(2_000);
+      assertThat(hasExpired()).isTrue();
+    }
+
+    story.order(
+        new Order.AddToken(
+            new Token("web", "b".repeat(64), Access.APPLICATION, beforeMs + 60_000)));
+
+    assertThat(hasExpired()).isFalse();
+  }
+
   private void jumpTheLeadersClock(long millis) {
     story.world.machine(story.fleet.quorum().leader().orElseThrow()).jumpClock(millis);
   }
