@@ -33,5 +33,6 @@ The first rule for a third member also held it back under a leader that had gone
 **Cost.** A change that an election interrupts may be made twice. Growing from two members to three takes one more round trip. A removed member asks for votes in vain until it is stopped.
 
 **Tests.** `RareHistoriesTest` has the histories, and `MemberChangeTest` shows the first, second and fourth rule on Ratis. That a member waits for the others is tested only in the model. The random histories must now recover after a disk goes bad during a change, and disks also go bad in a ledger of two.
+Of 5,000 histories from seed 1,200 on, one failed. In seed 3123 with three founders, a disk from when its member was alone led before the other member reached it, which is [that known case](once-lone-member-undid-commits.md).
 
 **What is left.** While two members become one, the disk of the one that stays is already the only one that counts.

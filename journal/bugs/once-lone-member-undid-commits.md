@@ -51,5 +51,15 @@ The proof covers only nodes that are as old. One that knew of the later members 
 A lone leader now asks every node of its topology, and takes no read or commit while one names other members in a history that it lacks (`LaterMembers`). To go back on purpose, restart those nodes.
 It costs a lone member's start one round of calls, or a second if a machine is silent. `OldLedgerStoriesTest.norWhileOneNodeKnowsOfLaterMembersThoughEveryStoreIsAsOld` failed first.
 
-**Still open**, between the proof and the fix: a newer node that has restarted and reaches no member has no topology. If it is a store, it counts only toward the half. A node that the old disk does not know is not asked.
-`norWhileOnlyARestartedStoreIsAheadOfIt` shows the first. Refusing while any store is ahead would close it only if that store has the old `ledgers` too, since with the new list it refuses every call of the stray leader. Stores would have to keep the list on their disks.
+An independent tester (a model) then tried that fix, and found three more faults on processes.
+
+| how it showed | fix |
+| --- | --- |
+| Sound stores deleted every partition. The stray member still served its topology as it gave way, and its version was the higher, being a time of day. It gave those stores nothing, and the one old store had reached their TID | A node that knows changed members ignores a lone member's topology from another history. And a store's check for another history now also covers a copy that is past the topology's TID |
+| The leader knew that its disk was old, refused reads, and acknowledged a hold and a revocation | Orders wait too, though still not for the stores |
+| Nodes that were added after the snapshot were not asked | They call every member in turn, and such a call now counts as an objection, for as long as the process runs |
+
+`OldLedgerStoriesTest` has a story for each.
+
+**Still open**, between the proof and the fix. A node that the old disk does not know objects only once it has called, which can take a few seconds.
+A newer node that has restarted and reaches no member has no topology. If it is a store, it counts only toward the half, as `norWhileOnlyARestartedStoreIsAheadOfIt` shows. Refusing while any store is ahead would close that only if the store has the old `ledgers` too, since with the new list it refuses every call of the stray leader. Stores would have to keep the list on their disks.

@@ -130,12 +130,25 @@ public final class Membership {
     if (declared && joins && peers.self().role() == Role.STORE) {
       noteBodiesHoldIds();
     }
-    if (known == null || topology.version() > known.version()) {
+    if (known == null || (topology.version() > known.version() && !isStray(topology, known))) {
       host.addressing().learn(topology);
       view = new View(topology, ledgersIn(topology), relaysIn(topology), copiesIn(topology));
       loop.execute(() -> server.announce(topology));
       watchers.forEach(Runnable::run);
     }
+  }
+
+  /**
+   * Whether it is from a member that has led by itself, on a disk from before the members changed.
+   * Its version is a time of day, so it may be the higher.
+   */
+  private static boolean isStray(Topology offered, Topology known) {
+    List<String> members = known.ledger().members();
+    return !members.isEmpty()
+        && offered.ledger().members().size() <= 1
+        && !offered.ledger().members().equals(members)
+        && offered.epoch() <= known.epoch()
+        && offered.contradicts(known.position());
   }
 
   /** Puts a replica's progress into the heartbeats from now on. */

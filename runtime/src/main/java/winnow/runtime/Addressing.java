@@ -2,6 +2,7 @@ package winnow.runtime;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Addressing {
   private volatile int ledgerMembers;
   private volatile boolean ignoresCount;
   private volatile long database;
+  private volatile @Nullable Envelope callerWithMoreMembers;
   private volatile Map<String, String> namesByAddress = Map.of();
 
   public void introduce(String ownName, int members) {
@@ -79,6 +81,11 @@ public final class Addressing {
   /** The TID at which this node's database was founded, or 0 while it has none. */
   public long database() {
     return database;
+  }
+
+  /** For a node that was given one ledger member: the newest caller whose topology has more. */
+  public Optional<Envelope> callerWithMoreMembers() {
+    return Optional.ofNullable(callerWithMoreMembers);
   }
 
   public ClusterVersion clusterVersion() {
@@ -150,6 +157,11 @@ public final class Addressing {
           ("%s belongs to the database founded at TID %d, and its caller to one founded at %d. If the"
                   + " ledger's members were started with empty folders, put their own folders back")
               .formatted(name, database, envelope.database()));
+    }
+    if (ledgerMembers == 1
+        && envelope.ledgerMembers() > 1
+        && envelope.version() > callerWithMoreMembers().map(Envelope::version).orElse(0L)) {
+      callerWithMoreMembers = envelope;
     }
     if (differ(envelope.ledgerMembers(), countOfFounders())) {
       throw new Unavailable(

@@ -1,6 +1,7 @@
 package winnow.ledger.leader;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import winnow.ledger.BackupCalls;
@@ -80,6 +81,7 @@ public final class Leader {
   private final NodeReports roster;
   private final IncarnationCheck incarnationCheck;
   private final OpenSweeps sweeps;
+  private final LaterMembers later;
   private final StoreWitnesses witnesses;
   private final Admission admission;
   private final LockHolders holders;
@@ -157,7 +159,7 @@ public final class Leader {
     router.serve(DetachCalls.Report.class, (it, report) -> it.detaches.hear(report));
     router.serve(SweepStep.class, (it, step) -> it.sweeps.gate().step(step));
     router.serve(TokenCalls.GetChanges.class, Leader::tokenChanges);
-    router.serve(Order.Give.class, (it, order) -> it.orders.carryOut(order));
+    router.serve(Order.Give.class, Leader::carryOut);
     router.serve(
         Status.Get.class,
         (it, _) ->
@@ -235,8 +237,9 @@ public final class Leader {
     statusTurns = new StatusTurns<>(loop);
     incarnationCheck = new IncarnationCheck(loop, host.network(loop), roster);
     boolean electedByOthers = !mayBeRestored || state.ledgers(peers.ledgers()).size() > 1;
-    var later =
-        new LaterMembers(host.network(loop), state, peers.self().address(), electedByOthers);
+    later =
+        new LaterMembers(
+            host.network(loop), host.addressing(), state, peers.self().address(), electedByOthers);
     witnesses = new StoreWitnesses(state, roster, later, electedByOthers);
     Backpressure backpressure = new Backpressure(loop, sequencer, state, roster);
     backups = new Backups(sequencer, state);
@@ -458,6 +461,15 @@ public final class Leader {
     long nowMs = expiry.settle();
     leadership.confirm();
     return state.tokens().changesAfter(request.after(), nowMs);
+  }
+
+  /** In a fiber. It does not wait for the stores, since it may be what brings them back. */
+  private Order.Answer carryOut(Order.Give order) {
+    Optional<String> doubt = later.doubt();
+    if (doubt.isPresent()) {
+      throw new Unavailable(doubt.get());
+    }
+    return orders.carryOut(order);
   }
 
   private UndoCalls.Declared declare(UndoCalls.Declare request) {

@@ -177,8 +177,9 @@ final class ReplicaLifecycle<S> {
     keepIfOfAnotherHistory();
   }
 
+  /** A copy may have gone on past an old ledger's topology, in a term that this will never show. */
   private void keepIfOfAnotherHistory() {
-    if (lane.topology().contradicts(held.place())) {
+    if (lane.topology().contradicts(held.place(), Long.MAX_VALUE)) {
       held.keepUntilGivenUp();
     }
   }

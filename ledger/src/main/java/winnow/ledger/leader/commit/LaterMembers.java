@@ -7,7 +7,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import winnow.ledger.state.LedgerState;
+import winnow.model.Position;
 import winnow.replica.routing.RoutingCalls;
+import winnow.runtime.Addressing;
 import winnow.runtime.Network;
 
 /**
@@ -18,6 +20,8 @@ public final class LaterMembers {
   public static final long EVERY_MS = 1_000;
 
   private final Network network;
+  private final Addressing addressing;
+  private final boolean electedByOthers;
   private final LedgerState state;
   private final String self;
 
@@ -28,8 +32,15 @@ public final class LaterMembers {
   private boolean hasAsked;
 
   /** A leader that other members have elected asks nobody. */
-  public LaterMembers(Network network, LedgerState state, String self, boolean electedByOthers) {
+  public LaterMembers(
+      Network network,
+      Addressing addressing,
+      LedgerState state,
+      String self,
+      boolean electedByOthers) {
     this.network = network;
+    this.addressing = addressing;
+    this.electedByOthers = electedByOthers;
     this.state = state;
     this.self = self;
     if (!electedByOthers) {
@@ -49,22 +60,36 @@ public final class LaterMembers {
     hasAsked = true;
   }
 
-  Optional<String> doubt() {
+  /** While there is one, the leader must acknowledge nothing, since the others will undo it. */
+  public Optional<String> doubt() {
     if (!hasAsked) {
       return Optional.of(
           "the ledger's only member is asking the nodes whether its disk is an old copy");
     }
     return objections.entrySet().stream()
         .findFirst()
+        .map(it -> "the node at %s knows the members %s".formatted(it.getKey(), it.getValue()))
+        .or(this::objectionOfACaller)
         .map(
-            it ->
-                "reads and commits wait, because this ledger's disk is an old copy: the node at %s knows the members %s. Correct --ledgers or, to go back on purpose, restart every node"
-                    .formatted(it.getKey(), it.getValue()));
+            "reads, commits and orders wait, because this ledger's disk is an old copy: %s. Correct --ledgers or, to go back on purpose, stop every node and start them again"
+                ::formatted);
+  }
+
+  /** A node that came after this disk's time cannot be asked, but it calls each member in turn. */
+  private Optional<String> objectionOfACaller() {
+    return addressing
+        .callerWithMoreMembers()
+        .filter(it -> !electedByOthers && isLost(new Position(it.version(), it.term().id())))
+        .map(it -> "a node that has called knows of " + it.ledgerMembers() + " members");
+  }
+
+  private boolean isLost(Position position) {
+    return state.topology().contradicts(position, Long.MAX_VALUE);
   }
 
   private void hear(String node, RoutingCalls.KnownLedger known) {
     if (known.members().stream().anyMatch(member -> !member.equals(self))
-        && state.topology().contradicts(known.position(), Long.MAX_VALUE)) {
+        && isLost(known.position())) {
       objections.put(node, known.members());
     } else {
       objections.remove(node);

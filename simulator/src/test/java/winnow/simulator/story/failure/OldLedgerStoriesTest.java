@@ -22,6 +22,8 @@ import winnow.model.message.StoreCalls;
 import winnow.model.message.TokenCalls;
 import winnow.replica.Membership;
 import winnow.replica.Peers;
+import winnow.replica.partition.generation.Generation;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Promise;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
@@ -91,32 +93,91 @@ class OldLedgerStoriesTest {
     rewind.loseLedger();
     story.fleet.nodes().forEach(node -> node.machine().crash());
     Node witness = story.fleet.node("collector-1");
-    runKnowingThreeMembers(witness, known);
+    Membership informed = runKnowingThreeMembers(witness.machine().address(), known);
     rewind.startEveryNode();
 
     Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    Promise<Long> order = rewind.begin(it -> it.order(Optional.empty(), new Order.Pause("")));
     story.world.runFor(30_000);
     assertThat(commit.isDone()).as("the commit was answered").isFalse();
+    assertThat(order.isDone()).as("the order was answered").isFalse();
     assertThat(rewind.ask(Database::status).blockers()).anyMatch(it -> it.contains("ledger-3"));
 
-    witness.machine().crash();
-    witness.start();
-    assertThat(rewind.finish(commit)).isPositive();
+    Topology newer = informed.topology();
+    informed.learn(
+        known.withTerm(new Lineage.Term(8, known.version())).withVersion(Long.MAX_VALUE));
+    assertThat(informed.topology()).as("after the stray member's topology").isEqualTo(newer);
+
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    rewind.startEveryNode();
+    assertThat(rewind.ask(OldLedgerStoriesTest::writeTheRoot)).isPositive();
+  }
+
+  @Test
+  void norOnceSuchANodeHasCalledThatItsDiskDoesNotKnow() {
+    begin(1);
+    Topology known = story.oracle.topology().orElseThrow();
+    rewind.copyLedger("store-1", "store-2", "store-3");
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    runKnowingThreeMembers("added-later", known);
+    rewind.startEveryNode();
+    story.world.runFor(5_000);
+
+    Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    story.world.runFor(30_000);
+
+    assertThat(commit.isDone()).as("the commit was answered").isFalse();
+  }
+
+  @Test
+  void aStoreKeepsLaterCommitsThoughAnOldLedgerGivesItNoPartition() {
+    story = new Story(1, new Layout(1, 0, 1, 1, 1, 2, 600_000, CollectorTuning.STANDARD));
+    rewind = new Rewind(story);
+    rewind.copyLedger("store-1");
+    List<Runnable> putBack =
+        story.fleet.nodes().stream()
+            .filter(it -> it.role() != Role.LEDGER)
+            .map(Node::backUp)
+            .toList();
+    rewind.startEveryNode();
+    story.fleet.quorum().depose(0);
+    Node added = story.fleet.add(Role.STORE);
+    story.world.runFor(60_000);
+    story.child(Story.ROOT);
+    story.world.runFor(10_000);
+    assertThat(Generation.all(added.machine().disk(), 0)).isNotEmpty();
+
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                it.from().equals(added.machine().address())
+                    && it.to().equals(story.fleet.nodes(Role.LEDGER).getFirst().machine().address())
+                    && !(it.request() instanceof RoutingCalls.AwaitChange));
+    putBack.forEach(Runnable::run);
+    // The store has gone on past the TID at which the old ledger's topology is made.
+    story.fleet.nodes(Role.LEDGER).getFirst().machine().jumpClock(-20_000);
+    rewind.loseLedger();
+    rewind.startEveryNode();
+    story.world.runFor(60_000);
+
+    assertThat(Generation.all(added.machine().disk(), 0)).isNotEmpty();
   }
 
   /** The simulated ledger cannot grow, so the node is told what it would then have heard. */
-  private void runKnowingThreeMembers(Node node, Topology before) {
-    String address = node.machine().address();
+  private Membership runKnowingThreeMembers(String address, Topology before) {
     String founder = story.fleet.nodes(Role.LEDGER).getFirst().machine().address();
-    var peers = new Peers(new Member(node.name(), node.role(), address, ""), List.of(founder));
+    var peers = new Peers(new Member(address, Role.COLLECTOR, address, ""), List.of(founder));
     long tid = story.oracle.position();
-    new Membership(story.world.host(address), peers)
-        .learn(
-            before
-                .withTerm(new Lineage.Term(7, tid))
-                .withLedger(
-                    new Topology.Ledger(List.of(founder, "ledger-2", "ledger-3"), List.of()))
-                .withVersion(tid + 1));
+    Membership membership = new Membership(story.world.host(address), peers);
+    membership.learn(
+        before
+            .withTerm(new Lineage.Term(7, tid))
+            .withLedger(new Topology.Ledger(List.of(founder, "ledger-2", "ledger-3"), List.of()))
+            .withVersion(tid + 1));
+    return membership;
   }
 
   @Test
