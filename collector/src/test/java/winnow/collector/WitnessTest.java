@@ -64,14 +64,29 @@ class WitnessTest {
     assertThat(gather().outsiders()).isEqualTo(IdSet.of(a));
 
     scene.world.runFor(2 * SmallLedger.GRACE_MS);
+    reclaimTheTop(close.horizon());
+
+    assertThat(gather().outsiders()).isEqualTo(NONE);
+  }
+
+  @Test
+  void unlessThatSweepHasOvertakenTheJudge() {
+    scene.edit().unlink(ROOT, a).commit();
+    condemn(b, c);
+    scene.world.runFor(2 * SmallLedger.GRACE_MS);
+
+    long unjudged = scene.ledger.position();
+    reclaimTheTop(unjudged);
+
+    assertThat(gather().outsiders()).isEqualTo(IdSet.of(a));
+  }
+
+  private void reclaimTheTop(long horizon) {
     long other = SWEEP + 1;
-    long horizon = scene.ledger.position();
     scene.ledger.append(new SweepRecord.Condemn(other, IdSet.of(a), horizon));
     scene.ledger.append(
         new SweepRecord.Close(other, horizon, 1, 0, EVERYWHERE, SweepRecord.Handover.NONE));
     scene.ledger.append(new SweepRecord.Execute(other, 1, scene.graph.bytes(a), EVERYWHERE));
-
-    assertThat(gather().outsiders()).isEqualTo(NONE);
   }
 
   @Test

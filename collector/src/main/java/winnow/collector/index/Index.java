@@ -253,10 +253,7 @@ public final class Index {
             .filter(each -> each.executedAt() == tid)
             .findAny()
             .orElseThrow();
-    // The set may have relied on referrers that were reclaimed for any commit that is due by now.
-    // Then its members were reachable until that commit, whatever its own horizon says.
-    long neededThrough = Math.max(set.horizon(), replica.time().oldestSnapshot());
-    dead.add(tid, clockMs, set.due(), neededThrough, ids);
+    dead.add(tid, clockMs, set.due(), set.horizon(), ids);
     marks.reclaimed(ids);
     parking.deadRowsChanged();
     departures.reclaimed(tid, ids);

@@ -15,7 +15,6 @@ import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
-import winnow.model.Ids;
 import winnow.model.log.JudgeRecord;
 import winnow.model.message.LimitCalls;
 import winnow.replica.Replica;
@@ -187,7 +186,10 @@ final class Overtaker {
       return true;
     }
 
-    /** The safety rule lets an object go only with all of its referrers. */
+    /**
+     * An object goes only with all of its referrers. One that is reclaimed already may have gone
+     * for a later commit, which a witness would not accept.
+     */
     private void leaveOutWhatOthersReferTo(IdSet ids) {
       for (LongList kept = new LongArrayList(ids.toArray()); !kept.isEmpty(); ) {
         kept.removeIf(id -> !hasOutsider(id, ids));
@@ -198,10 +200,7 @@ final class Overtaker {
 
     private boolean hasOutsider(long id, IdSet members) {
       return Arrays.stream(rows.get(id).referrers().inline())
-          .anyMatch(
-              above ->
-                  !members.contains(above)
-                      && (above == Ids.ROOT || !rows.has(above) || !rows.get(above).reclaimed()));
+          .anyMatch(above -> !members.contains(above));
     }
   }
 }

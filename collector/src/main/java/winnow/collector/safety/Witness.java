@@ -51,7 +51,7 @@ public final class Witness {
     Network network = replica.network();
     int partition = replica.partition();
     network.serve(Report.class, partition, request -> report(request, index, copies));
-    network.serve(FindOutsiders.class, partition, this::findOutsiders);
+    network.serve(FindOutsiders.class, partition, request -> findOutsiders(request, index));
     network.serve(FindMembers.class, partition, this::findMembers);
     network.serve(Excuse.class, partition, this::excuse);
   }
@@ -122,7 +122,7 @@ public final class Witness {
     }
   }
 
-  private Found findOutsiders(FindOutsiders request) {
+  private Found findOutsiders(FindOutsiders request, Index index) {
     replica.awaitPosition(request.position());
     Reclaimed reclaimed = replica.reclaimed();
     IdSet others =
@@ -130,7 +130,22 @@ public final class Witness {
             .openSet(request.sweep())
             .map(set -> request.ids().without(set.condemned()))
             .orElse(request.ids());
-    return new Found(others.without(reclaimed.among(others)));
+    IdSet gone = reclaimed.among(others);
+    return new Found(others.without(gone.without(overtakers(gone, request.horizon(), index))));
+  }
+
+  /**
+   * Those of these reclaimed objects that may have gone for an unjudged commit after this TID. What
+   * they refer to may have been reachable until that commit. So it must not go with an earlier one,
+   * whose rows are removed as soon as the judge has passed that.
+   */
+  private IdSet overtakers(IdSet gone, long horizon, Index index) {
+    long after = Math.max(horizon, index.marks().judged().through());
+    IdSet found = index.dead().mayHaveAHorizonAfter(after, gone);
+    replica.reclaimed().unfolded().stream()
+        .filter(set -> set.horizon() > after)
+        .forEach(set -> found.addAll(set.membersAmong(gone)));
+    return found;
   }
 
   private Found findMembers(FindMembers request) {

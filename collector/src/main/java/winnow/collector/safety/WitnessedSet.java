@@ -201,7 +201,9 @@ final class WitnessedSet {
 
   private IdSet findOutsiders(IdSet ids, Viewpoint view) {
     return ask(
-        ids, view, (to, share) -> new FindOutsiders(to, view.position(), set.sweep(), share));
+        ids,
+        view,
+        (to, share) -> new FindOutsiders(to, view.position(), set.sweep(), set.horizon(), share));
   }
 
   /** Asks the ids' partitions until each has answered, since silence could hide a referrer. */

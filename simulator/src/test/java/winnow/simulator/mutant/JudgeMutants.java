@@ -268,9 +268,13 @@ final class JudgeMutants {
               new Mutant(
                   "rows_outlast_their_referrers",
                   swap(
-                      "collector/index/Index",
-                      "set.due(), neededThrough, ids",
-                      "set.due(), set.horizon(), ids")),
+                      "collector/safety/Witness",
+                      "overtakers(gone, request.horizon(), index)",
+                      "new IdSet()"),
+                  swap(
+                      "collector/judge/Overtaker",
+                      "above -> !members.contains(above)",
+                      "above -> !members.contains(above) && !(above != 0 && rows.has(above) && rows.get(above).reclaimed())")),
               "judge.OvertakenRowsStoriesTest",
               "aPictureStaysInTheIndexUntilTheJudgeHasComeToTheLastPageThatShowedIt",
               "WRONG_VERDICT"),

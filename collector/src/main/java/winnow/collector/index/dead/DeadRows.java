@@ -25,7 +25,7 @@ public final class DeadRows {
    *
    * @param name the lowest of their ids
    * @param due their set's due TID, or 0
-   * @param horizon the judge needs their rows until it has passed this TID
+   * @param horizon their set's
    */
   public record Batch(long name, long executedAt, long clockMs, int size, long due, long horizon) {}
 
@@ -53,6 +53,7 @@ public final class DeadRows {
   private long rows;
   private boolean holdsAll;
   private long lowestDueOfTheRest;
+  private long highestHorizon;
 
   public DeadRows(Rows stored, Counters counters, char kind, int batchSize) {
     this.kind = kind;
@@ -75,6 +76,21 @@ public final class DeadRows {
   /** The lowest due TID among the batches that are not held, or 0 if none has one. */
   public long lowestDueOfTheRest() {
     return lowestDueOfTheRest;
+  }
+
+  /** A new set of those of the ids that may be in a batch whose horizon is after this TID. */
+  public IdSet mayHaveAHorizonAfter(long tid, IdSet ids) {
+    IdSet found = new IdSet();
+    if (highestHorizon <= tid || ids.isEmpty()) {
+      return found;
+    }
+    if (!holdsAll) {
+      return ids.copy();
+    }
+    batches.values().stream()
+        .filter(batch -> batch.horizon() > tid)
+        .forEach(batch -> found.addAll(ids(batch.name()).and(ids)));
+    return found;
   }
 
   long rows() {
@@ -130,6 +146,7 @@ public final class DeadRows {
       while (scan.next()) {
         Batch batch = CODEC.decode(scan.value()).batch();
         count(batch.size());
+        highestHorizon = Math.max(highestHorizon, batch.horizon());
         found.add(batch);
         if (found.size() > mostHeld) {
           leaveOut(found.removeLast());
@@ -162,6 +179,7 @@ public final class DeadRows {
       leaveOut(batch);
     }
     count(batch.size());
+    highestHorizon = Math.max(highestHorizon, batch.horizon());
     stored.put(Keys.of(kind, batch.name()), CODEC.encode(new Saved(batch, ids)));
   }
 }

@@ -28,7 +28,7 @@ class OvertakenRowsStoriesTest extends SweepLimitStories {
 
   /**
    * A draft and a page show one picture. The page's later deletion overtakes first. The draft's
-   * then takes the picture, since it cannot find the page's way to the root.
+   * then tries to take the picture, since it cannot find the page's way to the root.
    */
   @Test
   void aPictureStaysInTheIndexUntilTheJudgeHasComeToTheLastPageThatShowedIt() {
@@ -63,15 +63,15 @@ class OvertakenRowsStoriesTest extends SweepLimitStories {
     story.order(new Order.Resume());
 
     story.world.runFor(5 * Story.GRACE_MS);
-    assertThat(story.present(page, draft, picture)).isEmpty();
-    assertThat(judged()).as("the picture has overtaken the judge").isLessThan(second);
+    assertThat(story.present(page, draft)).isEmpty();
+    assertThat(judged()).as("both have overtaken the judge").isLessThan(second);
 
     story.world.runUntil(() -> judged() >= pageDeleted, 4 * WALK_MS);
     story.world.wires().heal();
     story.unlink(catalogue, licence);
     story.settle();
 
-    assertThat(story.present(licence)).isEmpty();
+    assertThat(story.present(picture, licence)).isEmpty();
   }
 
   /** Its entries point back to it, and hide any referrer with a higher id from a brief climb. */
