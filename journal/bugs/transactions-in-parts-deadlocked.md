@@ -8,7 +8,7 @@ The two need different rules, because a validation can be done again and a part 
 
 **Graphs: the youngest gives way** (`GraphRoom`). Its validations are replaced by empty ones. It keeps its parts and locks, so its client sees only `UNAVAILABLE`. It then waits until the older one is prepared or gone, or it would take the same room again. A transaction that has already lost its locks gives way first, whatever its age. A prepared one never does.
 
-**Places: one can always end** (`Staging.hasPlaceFor`). The places that are left must let the largest unprepared transaction reach the limit of 4,096. So past 4,096 parts in all the others, only the largest grows. A call that is refused for this renews its lease.
+**Places: one can always end** (`Staging.hasPlaceFor`). There are 4,096 more places, which only the largest unprepared transaction may use. So past 8,192 parts in all the others, it alone grows, and it can reach its limit. A call that is refused for this renews its lease.
 
 | option | why not |
 | --- | --- |
@@ -20,8 +20,10 @@ The two need different rules, because a validation can be done again and a part 
 
 **A slip.** At first it lost its locks too. An independent tester (a model) showed that this broke `keepLocks` for a client that was resolving a conflict. Nothing needed it, since the older transaction has all its own locks by then.
 
+**Another.** At first those 4,096 places came out of the 8,192. The same tester showed that 16 transactions of 500 parts, which had all committed in 0.5.0, then went one at a time, and 14 expired. A rule against deadlocks must not slow what never deadlocked.
+
 **Results.** The two large transactions committed after 9 and 16 s. All 100 small ones committed, in 43 s.
 
-**Cost.** A transaction that gives way is validated twice. If the largest transaction is abandoned while the others hold over 4,096 parts, they wait for its lease.
+**Cost.** A transaction that gives way is validated twice. If the largest transaction is abandoned while the others hold over 8,192 parts, they wait for its lease. Waiting counts toward a transaction's five minutes.
 
 **Tests.** Three in `SharedAllowanceStoriesTest` failed before, and `aPreparedOneNeverGivesWay` guards the exception.

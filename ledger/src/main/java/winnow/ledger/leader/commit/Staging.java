@@ -39,8 +39,11 @@ import winnow.runtime.Unavailable;
  * decided from the committed state.
  */
 public final class Staging {
-  /** Of all transactions together. Their list is one row. */
-  private static final int MOST_PARTS = 2 * Api.MAX_PARTS;
+  /** Of all unprepared transactions together, but for the largest. */
+  private static final int SHARED_PARTS = 2 * Api.MAX_PARTS;
+
+  /** Their list is one row. */
+  private static final int MOST_PARTS = SHARED_PARTS + Api.MAX_PARTS;
 
   private static final int MOST_PARTS_AT_ONCE = 4;
   private static final long MOST_BYTES_AT_ONCE = 16 << 20;
@@ -285,7 +288,7 @@ public final class Staging {
         largest = Math.max(largest, parts + (inFlight.contains(open.request()) ? 1 : 0));
       }
     }
-    return all < MOST_PARTS && (own >= largest || growing - largest < MOST_PARTS - Api.MAX_PARTS);
+    return all < MOST_PARTS && (own >= largest || growing - largest < SHARED_PARTS);
   }
 
   /** A client that waits for a place has not gone away. */

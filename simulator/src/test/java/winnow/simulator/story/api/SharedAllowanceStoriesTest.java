@@ -100,10 +100,18 @@ class SharedAllowanceStoriesTest {
 
   @Test
   void soDoTransactionsThatHaveTooManyPartsTogether() {
-    List<Api.Transaction> all = Stream.generate(() -> creating(100)).limit(90).toList();
+    List<Api.Transaction> all = Stream.generate(() -> creating(110)).limit(120).toList();
 
     assertAllCommit(
         Lists.transform(all, it -> story.client.loop().fork(() -> commit(stageNow(it, 1)))));
+  }
+
+  @Test
+  void twoThatStandAtTheLimitLeaveRoomForOthers() {
+    Stream.generate(() -> creating(Api.MAX_PARTS)).limit(2).forEach(it -> stage(it, 1));
+    Api.Transaction third = creating(2);
+
+    assertAllCommit(List.of(story.client.loop().fork(() -> commit(stageNow(third, 1)))));
   }
 
   @Test
