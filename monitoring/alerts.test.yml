@@ -79,6 +79,21 @@ tests:
           - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
           - { labels: '{alertname="WinnowAuditFindings"}', value: 1 }
 
+  - name: planned work pages nobody, until something else fails too
+    interval: 1m
+    input_series:
+      - { series: winnow_ledger_reachable, values: 1x30 }
+      - { series: winnow_healthy, values: 0x30 }
+      - { series: winnow_only_planned_work, values: 1x20 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 27m
+        exp_samples:
+          - { labels: '{alertname="WinnowCopiesLost"}', value: 1 }
+
   - name: a dead node alerts until it is forgotten, unlike one that was drained or is back
     interval: 1m
     input_series:

@@ -75,7 +75,7 @@ groups:
           summary: The index was found wrong, and nothing is reclaimed. 'winnow status' says why.
 
       - alert: WinnowCopiesLost
-        expr: min by (job, cluster) (winnow_healthy) == 0
+        expr: min by (job, cluster) (winnow_healthy) == 0 unless min by (job, cluster) (winnow_only_planned_work) == 1
         for: 5m
         labels: { severity: page }
         annotations:

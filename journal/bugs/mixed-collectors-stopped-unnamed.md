@@ -13,3 +13,5 @@
 | Call the cluster unhealthy | `upgrade` waits for health before each restart, so it could never end the mix |
 
 **Test.** `fromTheLastRelease` now waits for an orphan that it has just made, which no earlier sweep can take. It makes a mix under each release's ledger, and requires the name in the status, that analysis goes on, and reclaiming once the mix has ended.
+
+**Still open.** Nothing is reclaimed in a mix, and `ReclaimingGoesOnStoriesTest.anOrphanGoesWhileOneCollectorRunsAnotherRelease` is expected to fail. The status's first line went on saying that the promise was being kept, which a review by a model pointed out. It now says that nothing is reclaimed (`MonitoringTest.collectorsOfTwoReleasesDoNotKeepThePromise`).

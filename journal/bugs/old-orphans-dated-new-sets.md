@@ -71,7 +71,8 @@ Rows are read at different moments, though, so a path may be cut just before the
 
 Under a pause the status shows 12.6 s for a true lag of none, until the walk ends. A set that awaits approval [no longer counts at all](shared-subtree-of-two-questions.md).
 
-No fix was built. Whether a written leaf keeps the top depends on every reference between them, so no node can know it before it has read those. Until then the lag must be a bound, and it is the upper one. [The guarantees](../../docs/guarantees.md#failures-that-are-not-survived) say so, and `ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalkOnceItIsWalked` checks both sides.
+No fix was built. Whether a written leaf keeps the top depends on every reference between them, so no node can know it before it has read those. Until then the lag must be a bound, and it is the upper one. `ReclaimLagStoriesTest.soDoesOneThatTakesLongToWalkOnceItIsWalked` checks both sides.
+That is no proof, since a node could have read them beforehand. So it is a known issue, and `andWhileItIsWalked` is expected to fail.
 
 | option | verdict |
 | --- | --- |

@@ -27,8 +27,20 @@ public final class DrainCommand extends ClusterCommand {
     if (noWait) {
       return screen.done(tid, node + " is draining; 'winnow status' shows how far it is.");
     }
-    screen.whileWaiting("Draining " + node, () -> awaitEmpty(client, screen));
-    return screen.done(tid, node + " holds nothing that is needed, and can be stopped.");
+    StatusReply status = screen.whileWaiting("Draining " + node, () -> awaitEmpty(client, screen));
+    boolean isDeadStore =
+        status.getNodesList().stream()
+                .anyMatch(
+                    it -> it.getName().equals(node) && it.getRole().equals("store") && !it.getUp())
+            || status.getGoneList().stream()
+                .anyMatch(it -> it.getName().equals(node) && it.getRole().equals("store"));
+    return screen.done(
+        tid,
+        node
+            + " holds nothing that is needed"
+            + (isDeadStore
+                ? ". It is down, so its bodies are not erased: wipe its disk, and run 'winnow forget-node'."
+                : ", and can be stopped."));
   }
 
   private StatusReply awaitEmpty(WinnowClient client, Screen screen) {

@@ -1,5 +1,6 @@
 package winnow.server.api;
 
+import com.google.common.collect.Lists;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.v1.StatusReply;
 import winnow.v1.StatusReply.Node;
 import winnow.v1.StatusReply.Sweep;
@@ -113,9 +116,7 @@ final class ClusterMetrics {
 
   private void resilience(StatusReply status) {
     StatusReply.Survives survives = status.getSurvives();
-    if (survives == StatusReply.Survives.SURVIVES_UNSPECIFIED) {
-      return;
-    }
+
     flag(
         "survives_node_loss",
         "Any one node could be lost.",
@@ -125,6 +126,10 @@ final class ClusterMetrics {
         "Any one rack could be lost.",
         survives == StatusReply.Survives.ANY_RACK);
     gauge("racks_in_maintenance", "Racks whose repair is held back.", status.getMaintenanceCount());
+    flag(
+        "only_planned_work",
+        "A rack is under maintenance, and every node outside it is sound.",
+        hasOnlyPlannedWork(status));
     GaugeSnapshot.Builder gone =
         gauge("node_gone_seconds", "The silence of a node that was given up.");
     for (StatusReply.Gone node : status.getGoneList()) {
@@ -138,6 +143,24 @@ final class ClusterMetrics {
         .getNodesList()
         .forEach(node -> racks.dataPoint(point(labels(node).add("rack", node.getRack()), 1)));
     metrics.add(racks.build());
+  }
+
+  private static boolean hasOnlyPlannedWork(StatusReply status) {
+    List<String> racks = Lists.transform(status.getMaintenanceList(), it -> it.getRack());
+    return !racks.isEmpty()
+        && status.getWindowStopped().isEmpty()
+        && status.getGoneList().stream().noneMatch(it -> it.getRole().equals(Role.LEDGER.word()))
+        && status.getNodesList().stream().noneMatch(ClusterMetrics::refusesCommits)
+        && status.getNodesList().stream()
+            .allMatch(
+                it ->
+                    racks.contains(it.getRack())
+                        || (it.getUp() && it.getServing() >= it.getCopies()));
+  }
+
+  private static boolean refusesCommits(Node node) {
+    return node.getUp()
+        && node.getFreeBytes() < node.getCountersOrDefault(Heartbeat.DISK_RESERVE_BYTES, 0);
   }
 
   private void nodes(List<Node> nodes) {

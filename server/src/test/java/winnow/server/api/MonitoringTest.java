@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static winnow.server.api.ScriptedDatabase.withLateErasure;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import winnow.gateway.Refusal;
+import winnow.model.Member;
+import winnow.model.Role;
+import winnow.model.message.Heartbeat;
 import winnow.model.message.Status;
 import winnow.server.api.calls.StatusReplies;
 import winnow.v1.StatusReply;
@@ -84,6 +88,37 @@ class MonitoringTest {
 
     assertThat(summary(withLateErasure(900_000, question, 1, 600_000))).contains("NOT being kept");
     assertThat(summary(withLateErasure(90_000, List.of(), 1, 0))).contains("at risk", "90 s");
+  }
+
+  @Test
+  void versionsThatWaitForALateJudgeSuspendNothing() {
+    assertThat(summary(withLateErasure(601_000, List.of(), 1, 0, 598_000)))
+        .contains("NOT being kept");
+  }
+
+  @Test
+  void collectorsOfTwoReleasesDoNotKeepThePromise() {
+    Status.Node[] collectors =
+        IntStream.of(6, 7)
+            .mapToObj(
+                version ->
+                    new Status.Node(
+                        new Member("collector-" + version, Role.COLLECTOR, "a:" + version, ""),
+                        true,
+                        false,
+                        4,
+                        4,
+                        1 << 20,
+                        List.of(new Heartbeat.Counter(Heartbeat.NEWEST_CLUSTER_VERSION, version)),
+                        new int[0]))
+            .toArray(Status.Node[]::new);
+
+    StatusReply mixed =
+        StatusReplies.of(
+            ScriptedDatabase.status(0, true, "", false, "", List.of(), List.of(), collectors));
+
+    assertThat(mixed.getPromiseKept()).isFalse();
+    assertThat(mixed.getSummary()).contains("until all collectors run one release");
   }
 
   private static String summary(Status status) {

@@ -104,11 +104,20 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   static Status withLateErasure(
       long lagMs, List<Status.Sweep> sweeps, long copiesKeepingVersions, long otherLagMs) {
+    return withLateErasure(lagMs, sweeps, copiesKeepingVersions, otherLagMs, 0);
+  }
+
+  static Status withLateErasure(
+      long lagMs,
+      List<Status.Sweep> sweeps,
+      long copiesKeepingVersions,
+      long otherLagMs,
+      long reclaimLagMs) {
     var member = new Member("store-2", Role.STORE, "127.0.0.1:2", "b");
     var keeping = new Heartbeat.Counter(Upkeep.COPIES_KEEPING_VERSIONS, copiesKeepingVersions);
     var figures = List.of(keeping, new Heartbeat.Counter(Upkeep.OTHER_ERASURE_LAG_MS, otherLagMs));
     var store = new Status.Node(member, true, false, 4, 4, 1 << 20, figures, new int[0]);
-    return status(0, lagMs, 0, true, "", false, "", List.of(), sweeps, store);
+    return status(reclaimLagMs, lagMs, 0, true, "", false, "", List.of(), sweeps, store);
   }
 
   static Status withLateWindows(long delayMs) {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import winnow.model.Release;
+import winnow.model.Role;
 import winnow.model.message.DetachCalls;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Status;
@@ -133,8 +134,14 @@ public final class StatusReplies {
       verdict = "is suspended for detached objects that commits keep using";
     } else if (status.windowDelayMs() + lagMs >= PROMISE_MS) {
       verdict = "is suspended: " + lateWindows(status);
+    } else if (mixesCollectors(reply)) {
+      verdict = "is suspended: nothing is reclaimed until all collectors run one release";
     } else if (keepsVersions && status.erasureLagMs() >= PROMISE_MS) {
-      verdict = "is suspended for replaced versions that are kept for an undo";
+      // Versions are kept for late reclaiming too, and that suspends nothing.
+      verdict =
+          status.reclaimLagMs() >= WORRYING_MS
+              ? "is NOT being kept: " + waited(status.erasureLagMs())
+              : "is suspended for replaced versions that are kept for an undo";
     } else {
       reply.setPromiseKept(true);
       long longestMs = Math.max(lagMs, status.erasureLagMs());
@@ -142,6 +149,15 @@ public final class StatusReplies {
       verdict = risk.isEmpty() ? "is being kept" : "is being kept so far, but is at risk: " + risk;
     }
     reply.setSummary("The 10-minute promise " + verdict + ".");
+  }
+
+  private static boolean mixesCollectors(StatusReply.Builder reply) {
+    return reply.getNodesList().stream()
+            .filter(node -> node.getUp() && node.getRole().equals(Role.COLLECTOR.word()))
+            .map(StatusReply.Node::getNewestClusterVersion)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private static long highest(String figure, StatusReply.Builder reply) {

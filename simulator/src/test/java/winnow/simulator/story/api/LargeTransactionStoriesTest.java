@@ -160,6 +160,16 @@ class LargeTransactionStoriesTest {
         .isLessThan(Story.PARTITIONS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/crash-in-a-large-transaction-copies-everything.md",
+      withExceptions = AssertionError.class)
+  void thoughItShouldFetchOnlyWhatItMissed() {
+    stopAStoreBetweenTwoParts(150_000);
+
+    assertThat(story.counted("replicas_caught_up")).isEqualTo(Story.PARTITIONS);
+  }
+
   private void stopAStoreBetweenTwoParts(int downMs) {
     story.order(new Order.SetGrace(600_000));
     long first = story.oracle.lastCommit();

@@ -12,6 +12,7 @@ import winnow.model.log.Notice;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.model.message.RequestCodecs;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
@@ -46,6 +47,28 @@ class ReclaimingGoesOnStoriesTest {
     story.order(new Order.Rebuild());
     story.runUntil(Notice.Rebuild.class::isInstance);
     story.world.runFor(630_000);
+
+    assertThat(story.present(folder)).isEmpty();
+  }
+
+  /**
+   * A collector serves none of the calls that only collectors make, if they are another release's.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/mixed-collectors-stopped-unnamed.md",
+      withExceptions = AssertionError.class)
+  void anOrphanGoesWhileOneCollectorRunsAnotherRelease() {
+    story.world.runFor(5_000);
+    story
+        .world
+        .wires()
+        .refuse(
+            it ->
+                RequestCodecs.isAmongCollectors(it.request().getClass())
+                    && it.from().equals("collector-1") != it.to().equals("collector-1"));
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(620_000);
 
     assertThat(story.present(folder)).isEmpty();
   }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.Order;
@@ -141,6 +142,26 @@ class ReclaimLagStoriesTest {
   /** Only a walk can learn that the use keeps the top, and this one takes ten seconds. */
   @Test
   void soDoesOneThatTakesLongToWalkOnceItIsWalked() {
+    useASetThatTakesLongToWalk();
+    for (int second = 0; second < 25; second++) {
+      story.world.runFor(1_000);
+      story.status(); // The oracle fails it if the lag is too low.
+    }
+
+    watchFor(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-orphans-dated-new-sets.md",
+      withExceptions = AssertionError.class)
+  void andWhileItIsWalked() {
+    useASetThatTakesLongToWalk();
+
+    watchFor(10_000);
+  }
+
+  private void useASetThatTakesLongToWalk() {
     long[] list = story.treeWithParentPointers(200, 1);
     pause();
     story.unlink(ROOT, list[0]);
@@ -151,12 +172,6 @@ class ReclaimLagStoriesTest {
         .delay(it -> it.reply() == null && RequestNames.is("Visit", it.request()) ? 100 : 0);
 
     story.commit(draft -> draft.write(list[199]));
-    for (int second = 0; second < 25; second++) {
-      story.world.runFor(1_000);
-      story.status(); // The oracle fails it if the lag is too low.
-    }
-
-    watchFor(10_000);
   }
 
   @ParameterizedTest

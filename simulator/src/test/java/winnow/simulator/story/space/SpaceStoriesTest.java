@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import winnow.collector.index.block.BlockStore;
+import winnow.model.IdSet;
 import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
@@ -51,6 +54,22 @@ class SpaceStoriesTest {
         () -> story.diskBytes(Role.COLLECTOR) - historyBytes() < index / 2);
     story.settle();
     assertThat(story.present(documents)).hasSizeBetween(400, 600);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/sparse-burst-keeps-its-rows.md",
+      withExceptions = AssertionError.class)
+  void theIndexShrinksThoughOnlyOneObjectInFortyDies() {
+    long[] documents = story.folder(8_000, 1);
+    story.world.runFor(60_000);
+    long index = blockBytes();
+    IdSet dying = IdSet.of(IntStream.range(1, 201).mapToLong(at -> documents[40 * at]).toArray());
+
+    story.commit(draft -> draft.write(documents[0]).removeIf(dying::contains));
+    story.world.runFor(600_000);
+
+    assertThat(index - blockBytes()).as("what the index gave back").isGreaterThan(index / 40 / 2);
   }
 
   @Test
@@ -467,13 +486,21 @@ class SpaceStoriesTest {
    * What the collectors keep to explain reclaimed objects. It has a fixed bound, and is not index.
    */
   private long historyBytes() {
+    return indexBytes('h', 'j');
+  }
+
+  private long blockBytes() {
+    return indexBytes(BlockStore.BASE, BlockStore.DELTA);
+  }
+
+  private long indexBytes(char firstKind, char lastKind) {
     MemoryDisk copy = story.world.machine("copy").disk();
     long bytes = 0;
     for (Node collector : story.fleet.nodes(Role.COLLECTOR)) {
       copy.rollBack(collector.machine().disk().backUp());
       for (String path : copy.tables("")) {
         try (KeyValues table = copy.openKeyValues(path);
-            KeyValueReader.Scan scan = table.scan(Keys.of('h'), Keys.after('j'))) {
+            KeyValueReader.Scan scan = table.scan(Keys.of(firstKind), Keys.after(lastKind))) {
           while (scan.next()) {
             bytes += scan.key().length + scan.value().length;
           }
