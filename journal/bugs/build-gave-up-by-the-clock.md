@@ -9,7 +9,9 @@
 **Cause.** The audit had ten minutes plus one window to succeed, whatever the copies were doing. And the calls with long timeouts never looked at whether the attempt still stood.
 
 **Fix.** After ten minutes of failures, `CatchUpWatch` looks whether a partition that was behind has come further, or a collector has replayed more of the window. If so, the ten minutes begin again.
-The long calls stop waiting when the owner's turn ends, and the turn ends as soon as the audit knows that the checkpoints are lost.
+The long calls stop waiting when the owner's turn ends, or as soon as the audit knows that the checkpoints are lost.
+
+**A wrong first fix** ended the turn at that moment. An owner that was still asking the copies to begin then stopped its reports, and a deputy took the lost attempt over, every 20 s for ever. Seed 100379 showed it, after 750 others had passed.
 
 | option | why not |
 | --- | --- |

@@ -57,6 +57,7 @@ final class BuildOwnership {
   private State state = State.OWNED;
   private Optional<String> deputy;
   private long confirmedAtMs;
+  private boolean lacksCheckpoints;
 
   /**
    * In a fiber: claims the build, and throws Unavailable unless that succeeds.
@@ -127,12 +128,19 @@ final class BuildOwnership {
   void require() {
     if (!isOwned()) {
       throw new Unavailable(
-          switch (state) {
-            case MOVED -> "another collector has taken it over";
-            case LOST -> "the stores have lost its checkpoints";
-            default -> "it is not wanted";
-          });
+          state == State.MOVED ? "another collector has taken it over" : "it is not wanted");
     }
+    if (lacksCheckpoints) {
+      throw new Unavailable("the stores have lost its checkpoints");
+    }
+  }
+
+  /**
+   * Makes the work fail at its next {@link #require}. The turn lasts until then, or a deputy would
+   * take the lost attempt over before this collector has asked for a new one.
+   */
+  void noteLostCheckpoints() {
+    lacksCheckpoints = true;
   }
 
   /** In a fiber: makes a call that may take minutes, and stops waiting for it if the turn ends. */

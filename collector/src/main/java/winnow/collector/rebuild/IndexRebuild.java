@@ -187,7 +187,7 @@ public final class IndexRebuild {
         throw new Unavailable("the other partitions can no longer be kept");
       }
       BuildAudit audit = auditor.start(build, takeovers, () -> !released && ownership.isOwned());
-      loop.spawn(() -> whileOwned(() -> endIfLost(audit)));
+      loop.spawn(() -> whileOwned(() -> noteIfLost(audit)));
       write(topology, audit);
       LOG.info("the new copies are written, and will be audited once they have caught up");
       Promise<Result> audited = loop.fork(() -> check(audit));
@@ -216,9 +216,9 @@ public final class IndexRebuild {
   }
 
   /** The stores would refuse each slice for minutes before that showed. */
-  private void endIfLost(BuildAudit audit) {
-    if (!written && audit.hasLostItsCheckpoints() && ownership.confirm()) {
-      ownership.end(State.LOST);
+  private void noteIfLost(BuildAudit audit) {
+    if (!written && audit.hasLostItsCheckpoints()) {
+      ownership.noteLostCheckpoints();
     }
   }
 

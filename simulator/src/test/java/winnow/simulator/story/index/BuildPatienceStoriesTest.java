@@ -100,6 +100,20 @@ class BuildPatienceStoriesTest {
     assertThat(story.world.millis() - beganMs).as("ms until it was built").isLessThan(MINUTE_MS);
   }
 
+  @Test
+  void noDeputyTakesOverALostAttemptFromAnOwnerThatIsSlowToEndIt() {
+    Story story = new Story();
+    story.folder(8, 16);
+    List<Long> attempts = story.watchBuildAttempts();
+    story.world.wires().refuse(message -> attempts.size() < 2 && readsACheckpoint(message));
+    story.world.wires().drop(message -> attempts.size() < 2 && is("RefillCalls$Begin", message));
+
+    story.order(new Order.Rebuild());
+    story.world.runUntil(() -> attempts.size() > 1, 5 * MINUTE_MS);
+
+    assertThat(attempts).as("builds begun").hasSize(2);
+  }
+
   private static Story small() {
     return new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, CollectorTuning.STANDARD));
   }
