@@ -1,0 +1,15 @@
+# The judge takes three ordinary shapes one object or one commit at a time
+
+**Found by** an independent tester (a model), in 0.5.0, on real processes with no fault.
+
+| what is deleted | on real processes | calls in `JudgeCallsCostTest`, and for its twin |
+| --- | --- | --- |
+| An archive whose pictures are also under 20 live revisions | With 80,000 pictures, no verdict in 640 s | 13,075 and 30 |
+| Documents with parent pointers only inside them | 40 times the calls of documents that also refer to their folder | 815 and 79 |
+| Folders of 3,000 objects, one in each commit | 24 times the calls of one commit | 2,335 and 80 |
+
+**Cause,** by the tester's reading. `Confirm` decides objects in batches, and gives up past about 16 rows for each. The rest are climbed from one at a time, with a round trip for each link. And a commit with over 2,048 orphans is judged by itself, but is too small for its walk to spread.
+
+**Open.** No fix was built. All undecided objects could be decided together, by one flood up from them and one down from where that ends.
+
+**Tests.** Three of `JudgeCallsCostTest` are expected to fail.
