@@ -21,7 +21,7 @@ A call is charged for one thing after another, with no gap:
 | for | until | allowance, as a part of the heap | when that is full |
 | --- | --- | --- | --- |
 | Its request, at 8 bytes a byte for a read | It replies | 1/32 for each type of read, for short and long ones apart. 1/8 for each other type. 1/16 for all large ones | Refused |
-| Its handler's work | The reply is encoded | 1/10, and as much for repairs | It waits. One that is alone always fits |
+| Its handler's work | The reply is encoded | 1/10, and as much for repairs | It waits, as one of at most 512 of its kind. One that is alone always fits |
 | Its reply | The last byte is with the socket | 1/4 | Refused, unless its connection has no other. Then it takes the memory of work |
 
 A call that runs in turns has every step of its fibers queued behind the loop's other tasks. After a millisecond of such steps, or one long step, the other tasks get as much time if they want it.
@@ -38,11 +38,13 @@ Only one that lost was tried. The others have reasons and no numbers.
 | How long do the others get? | As long as the last slice took, while they have tasks | One turn of the loop: the log then gets a millisecond for each trial of 100 ms. A fixed pause slows large reads on an idle node |
 | Which call goes next? | The type that has had least. Within it the oldest, unless half of its time has passed | First come, first served: in a standing queue each call begins just as its caller leaves, and one flood starves all other questions. At ten times the capacity, in `CallAdmissionTest`, 18 answers came in time, against over 1,100 |
 | May a call ask for more while it holds some? | No. It gives back and starts again | Two such calls wait for each other |
-| Does a reply keep its work's memory? | Only when the replies' share is full | Always: one paused gateway would stop a store's large reads. A connection that reads nothing for five seconds, and whose caller has given up, is now closed |
+| Does a reply keep its work's memory? | Only when the replies' share is full | Always: one paused gateway would stop a store's large reads. A connection that reads nothing for five seconds, and whose caller has given up or is silent, is now closed |
 | Are `PROMPT` calls dropped too? | No | A loop that is always a second behind would never hear a heartbeat |
 
 **Two wrong first choices.** `GetOrphans` was a `QUERY`. A plan of an approval holds memory on one collector while it asks the others for that, so two plans would have waited for each other. It is a `READ` that charges nothing.
 So was `GetReferrers`. An undo's many small pages would then have waited for previews and explanations, of which one stayed open for over 25 s under faults. Only a large page is charged now.
+
+**A bound that was deleted too soon.** At first only their requests' bytes bounded the calls that wait for memory. `ExplainTest` then showed 2,000 previews waiting at once, each with its fibers, so they are counted again.
 
 **A worry that was checked.** A handler that never ends would keep its charge for good. In 200 seeds six calls were open for over 25 s, and all of them ended.
 
@@ -79,5 +81,6 @@ A small call gains one object, a few atomic additions and a few readings of the 
 - The simulator still charges nothing for CPU, so only `CostlyCallsTest` and `EveryCallTest` see the turns on a loop.
 - A step is not interrupted. A trial of one edit of a cold list of a million references holds its loop until it ends.
 - A gateway of 0.5.0 states no timeout. Its calls are bounded and take turns, but are dropped only when its connection closes.
+- A `QUERY` is charged before its handler waits for the log. So lists of versions at a copy that is a little behind can delay its large reads.
 - A gateway's own memory for public calls has other guards. Only an undo and a relink gained one here.
 - Nothing checks that a declared cost is true, apart from the floods of `EveryCallTest`.

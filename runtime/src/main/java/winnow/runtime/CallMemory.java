@@ -7,6 +7,9 @@ import java.util.function.LongSupplier;
  * while they fit together. One that is alone always fits. Thread-safe.
  */
 final class CallMemory {
+  /** Those that wait here have begun, and so hold more than their requests were charged. */
+  private static final int MOST_WAITING_OF_A_KIND = 512;
+
   private record Wish(long bytes, Runnable onDecided) {}
 
   private final LongSupplier mostBytes;
@@ -19,7 +22,8 @@ final class CallMemory {
 
   /**
    * Gives back what the call has, and asks for so much instead. Unless it has that at once, {@code
-   * onDecided} runs later, on any thread: when it has the memory, or has been abandoned.
+   * onDecided} runs later, on any thread: when it has the memory, or has been abandoned. Throws
+   * {@link Unavailable} if too many of its kind wait.
    */
   synchronized boolean take(ServedCall call, long bytes, Runnable onDecided) {
     set(call, 0);
@@ -27,6 +31,9 @@ final class CallMemory {
     if (waiting.isEmpty() && fits(bytes)) {
       set(call, bytes);
       return true;
+    }
+    if (waiting.countLike(call) >= MOST_WAITING_OF_A_KIND) {
+      throw new Unavailable("too many such calls wait for memory at this node; try again later");
     }
     waiting.add(call, new Wish(bytes, onDecided));
     grant();

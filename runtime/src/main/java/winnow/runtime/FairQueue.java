@@ -47,6 +47,12 @@ final class FairQueue<T> {
     return size;
   }
 
+  /** How many of this call's kind wait. */
+  int countLike(ServedCall call) {
+    Line line = lines.get(call.kind);
+    return line == null ? 0 : line.holding.size() + line.timely.size() + line.late.size();
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

@@ -58,8 +58,8 @@ public final class ServedCall {
 
   /**
    * In a fiber: waits until the node has so much memory for this call, which keeps it until it has
-   * replied. From here on the call runs in turns. Throws {@link Unavailable} if its caller gives
-   * up.
+   * replied. From here on the call runs in turns. Throws {@link Unavailable} if too many wait, or
+   * its caller gives up.
    *
    * <p>A call that has less gives that back first, so no two calls wait for each other. The handler
    * must therefore hold nothing large when it asks for more.

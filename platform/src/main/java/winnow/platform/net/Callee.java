@@ -59,7 +59,8 @@ final class Callee extends Connection implements Handlers.WayBack {
 
   /**
    * A caller that is alive pings while it waits, and closes the connection once it is idle. One
-   * that reads nothing loses the connection sooner, since its replies hold memory.
+   * that reads nothing loses the connection sooner, since its replies hold memory: when it has
+   * given up on them, or has stopped pinging too.
    */
   @Override
   void tick(ChannelHandlerContext context, int silent) {
@@ -67,7 +68,8 @@ final class Callee extends Connection implements Handlers.WayBack {
     writesAtLastTick = outbox.writes();
     if (silent > 2 * Caller.IDLE_TICKS) {
       end(context, "the caller is gone");
-    } else if (ticksWithoutAWrite > Caller.DEAD_TICKS && outbox.holdsAbandonedReply()) {
+    } else if (ticksWithoutAWrite > Caller.DEAD_TICKS
+        && outbox.hasNextReply(call -> silent > Caller.DEAD_TICKS || call.isAbandoned())) {
       end(context, "the caller does not read its replies");
     }
   }

@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import winnow.platform.Handoffs;
@@ -40,10 +41,6 @@ final class Outbox {
 
   /** A message that has been sent up to {@code from}, and the call that it answers, if any. */
   private record Rest(Message message, int from, @Nullable ServedCall call) {
-    boolean isAbandoned() {
-      return call != null && call.isAbandoned();
-    }
-
     void end() {
       if (call != null) {
         call.end();
@@ -93,10 +90,10 @@ final class Outbox {
     return writes;
   }
 
-  /** On the connection's thread: whether a reply that is next to go is no longer wanted. */
-  boolean holdsAbandonedReply() {
+  /** On the connection's thread: whether a reply that is next to go answers such a call. */
+  boolean hasNextReply(Predicate<ServedCall> matches) {
     return Stream.of(begun.peek(), large.peek(), small.peek())
-        .anyMatch(rest -> rest != null && rest.isAbandoned());
+        .anyMatch(rest -> rest != null && rest.call != null && matches.test(rest.call));
   }
 
   /** On the connection's thread: throws away what waits, and whatever is offered later. */

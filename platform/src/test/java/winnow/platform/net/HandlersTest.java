@@ -127,12 +127,28 @@ class HandlersTest {
         admit(0, CallAdmission.NO_TIMEOUT, hasGivenUp::get));
 
     for (int tick = 0; tick < 10; tick++) {
-      callee.tick(channel.pipeline().firstContext(), tick);
+      callee.tick(channel.pipeline().firstContext(), 1);
     }
     assertThat(channel.isOpen()).isTrue();
 
     hasGivenUp.set(true);
-    callee.tick(channel.pipeline().firstContext(), 10);
+    callee.tick(channel.pipeline().firstContext(), 1);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aFrozenCallerThatStatedNoTimeoutLosesItsConnection() {
+    Callee callee = new Callee(handlers, 1_000);
+    EmbeddedChannel channel = new EmbeddedChannel(callee);
+    callee.answer(
+        new Message(Message.Kind.REPLY, 1, 0, 0, new byte[MIB]),
+        admit(0, CallAdmission.NO_TIMEOUT, () -> false));
+
+    for (int silent = 1; silent <= Caller.DEAD_TICKS + 1; silent++) {
+      assertThat(channel.isOpen()).isTrue();
+      callee.tick(channel.pipeline().firstContext(), silent);
+    }
+
     assertThat(channel.isOpen()).isFalse();
   }
 
