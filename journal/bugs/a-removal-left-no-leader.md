@@ -30,6 +30,8 @@ A member left a ledger of two and kept running. The ledger grew again, and the o
 
 The first rule for a third member also held it back under a leader that had gone straight to the list of three. The second member restarted, and could only be vouched for by a commit that needed the third: 11 of 800 histories stuck. Hence the old members take that change back too.
 
+An independent tester (a model) then found that an addition which had been taken back never ended. Ratis kept its sender for the newcomer, and failed on a second one. `StaleSenders` removes such senders before a change. The model has no senders, so it could not show this.
+
 **Cost.** A change that an election interrupts may be made twice. Growing from two members to three takes one more round trip. A removed member asks for votes in vain until it is stopped.
 
 **Tests.** `RareHistoriesTest` has the histories, and `MemberChangeTest` shows the first, second and fourth rule on Ratis. That a member waits for the others is tested only in the model. The random histories must now recover after a disk goes bad during a change, and disks also go bad in a ledger of two.

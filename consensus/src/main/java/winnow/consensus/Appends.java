@@ -65,6 +65,7 @@ final class Appends implements AutoCloseable {
             .setServersInNewConf(RaftPeers.peers(to.seats(), to.version()))
             .build();
     RaftServer.Division server = division.get();
+    StaleSenders.remove(server);
     CandidateList.showPresentAddresses(server, from);
     try {
       return server

@@ -231,10 +231,38 @@ class MemberChangeTest {
     }
   }
 
+  /**
+   * A leader that is elected during a change begins with a sender for each member of both lists.
+   */
+  @Test
+  void aLeaderAddsANodeThatItHasDroppedAtItsElection() throws IOException {
+    try (Members members = Members.started(root, 4)) {
+      // A founder would come back in another seat.
+      members.add();
+      members.commit("among five");
+      members.awaitAgreement();
+      members.stop(0);
+      members.stop(1);
+      beginRemoval(members, 4);
+      members.stopAll();
+      members.wipe(4);
+      members.startAll();
+      members.commit("after the election");
+      assertThat(members.node(members.leader()).members().addresses()).hasSize(4);
+
+      members.rejoin(4);
+
+      members.commit("with the fifth again");
+      members.awaitAgreement();
+    }
+  }
+
   /** Those that are down are needed to commit it, so the change stays open in the leader's log. */
   private static void beginRemoval(Members members, int leaving) {
-    LedgerMembers from = LedgerMembers.founding(members.addresses);
-    var staying = from.seats().stream().filter(it -> it.seat() != leaving + 1).toList();
+    LedgerMembers listed = members.node(leaving).members();
+    LedgerMembers from = listed.isChanged() ? listed : LedgerMembers.founding(members.addresses);
+    String address = members.addresses.get(leaving);
+    var staying = from.seats().stream().filter(it -> !it.address().equals(address)).toList();
     List<OpenLog> asked = new ArrayList<>();
     members.await(
         "the beginning of the change",
@@ -251,7 +279,8 @@ class MemberChangeTest {
                           asked
                               .getLast()
                               .appends()
-                              .reconfigure(from, new LedgerMembers(1, staying, List.of()));
+                              .reconfigure(
+                                  from, new LedgerMembers(from.version() + 1, staying, List.of()));
                     }
                   });
           return asked.stream()
