@@ -71,8 +71,8 @@ public final class Timekeeper {
   public void tick() {
     awaitTurn();
     long now = loop.millis();
-    long ownStep = Math.min(now - lastTickMs, MAX_STEP_MS);
-    long step = clocks.count(ownStep);
+    // What is left out counts as lost time, which the status shows.
+    long step = clocks.count(Math.min(now - lastTickMs, MAX_STEP_MS));
     relinks.observeStores();
     boolean runs = relinks.obstacle().isEmpty();
     boolean counts = runs && ranAtLastTick;
@@ -80,7 +80,7 @@ public final class Timekeeper {
     var passed =
         new GraceClock.Step(
             step,
-            unledMs + now - lastTickMs - ownStep,
+            unledMs + now - lastTickMs - step,
             counts ? step : -doubtMs,
             counts ? Math.min(doubtMs, relinks.doubtMs()) + step : 0,
             loop.wallMicros() / 1_000);

@@ -105,6 +105,19 @@ class FastClockStoriesTest {
     assertThat(direct.ask(Database::status).holds()).isEmpty();
   }
 
+  /** Of two clocks nobody can tell which is wrong, so the slower counts. */
+  @Test
+  void theStatusShowsTheTimeThatIsLeftOut() {
+    List<Machine> followers = members(false).map(Node::machine).toList();
+    followers.getFirst().crash();
+    followers.getLast().setClockSpeed(0.25);
+    direct.ask(gateway -> gateway.commit(detach));
+
+    story.world.runFor(40_000);
+
+    assertThat(direct.ask(Database::status).windowDelayMs()).isGreaterThan(20_000);
+  }
+
   @Test
   void norALease() {
     member(true).machine().setClockSpeed(2);
