@@ -12,8 +12,9 @@
 - **Cost.** A client that sends a new part every few minutes keeps its earlier ones in the ledger, until it has the most parts that a transaction may have.
 - **Tests.** `PartStoriesTest.partsLastForAsLongAsNewOnesKeepComing` failed first.
 
-## Still open: over ten minutes beside other commits
+## Still open: over ten minutes
 
 The clients date their request ids, and the ledger refuses a request once it has forgotten a commit after its date. That takes at least ten minutes. One part must also still arrive within the lease.
+The tester's case still fails, on a crowded machine: after 618 s, with an error that calls the outcome unknown, although no other client wrote. Its 40 MB need only 320 s of that link, and we did not find out where the rest went.
 Parts that have been open since their date was fresh prove that the id is new, since any outcome ends them. The ledger would have to log that proof, and each check for a late copy would have to accept it, also after a forced recovery.
 `PartStoriesTest.alsoOnceTheLedgerHasForgottenTheCommitsSinceTheirDate` is expected to fail.
