@@ -25,3 +25,10 @@ The scan for a pass's events kept every row that it had read, and could end only
 **Cost.** The first large pass after ten quiet seconds waits for one save. A collector that is stopped in a backlog for any other reason also halves its passes until it has caught up. Another copy that takes over does not know of the halving.
 
 **Tests.** All four of `JudgeMemoryTest` failed before. With passes of 1,000 rows, one verdict read 12,737 rows of a backlog, and 61,440 of a wide commit.
+
+## Larger backlogs
+
+Single runs on four crowded cores, with collectors of 1,024 MiB that were frozen while the commits were made. No node died in either.
+
+- 30,000 folders of 1,000 objects were all reclaimed 308 s after the first deletion, with a window of 60 s.
+- Ten commits that each replace four lists of a million references were judged at one in about 100 s, and the run ended after three. [Wide commits are slow](wide-commits-cost-the-judge-more.md), and this fix bounds only their memory.
