@@ -227,3 +227,17 @@ def test_a_commit_inside_a_vote_decides_nothing_for_the_transaction_around_it(
         transfer.manager.commit()
 
     assert transfer.counts() == [0, 0, 0]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="finish-tears-two-databases.md"
+)
+def test_all_or_none_commit_though_a_conflict_follows_a_lapsed_lease(transfer: Transfer) -> None:
+    transfer.homes[1]["note"] = "ours"
+    transfer.end_lease_before_finish(1, lambda rival: rival.root["b"].update(note="theirs"))
+
+    with contextlib.suppress(UnfinishedCommitError):
+        transfer.manager.commit()
+
+    if len(set(counts := transfer.counts())) > 1:
+        pytest.fail(f"the transaction is torn: {counts}")

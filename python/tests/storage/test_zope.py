@@ -411,3 +411,24 @@ def test_so_does_an_object_that_only_refers_to_it(home: Path) -> None:
     )
 
     assert "Restored /archive" in admin(home, "restore", "/archive", f"--oid={key}")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="zodb-trash.md")
+def test_an_add_ons_record_is_restored_or_named(home: Path) -> None:
+    console(
+        home,
+        """
+        app._setObject("press", Folder("press"))
+        app.ratings = PersistentMapping({"/press": PersistentMapping(stars=5)})
+        commit()
+        app._delObject("press")
+        del app.ratings["/press"]
+        commit()
+        """,
+    )
+
+    said = admin(home, "restore", "/press")
+
+    assert "Restored /press" in said
+    if "Not restored" not in said and console(home, "print(len(app.ratings))") == "0":
+        pytest.fail("the rating is lost, and not named")

@@ -83,7 +83,9 @@ final class LinksUndo implements UndoPlanner {
       LongPredicate isLacking = id -> Arrays.binarySearch(present, id) < 0;
       LongPredicate isInTheWay =
           isLacking.and(
-              id -> takenAway.contains(id) || Longs.contains(later.parentsOf(id), parent.id()));
+              id ->
+                  (id != parent.id() && takenAway.contains(id))
+                      || Longs.contains(later.parentsOf(id), parent.id()));
       long[] all = dropped.get(i).dropped().putBack(dropped.get(i).refs(), parent.refs());
       Arrays.stream(all).filter(isInTheWay).forEach(skipped::add);
       long[] refs = Arrays.stream(all).filter(isInTheWay.or(gone::contains).negate()).toArray();

@@ -6,6 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.LedgerRecord;
 import winnow.model.message.ExplainCalls.Cause;
@@ -78,6 +79,19 @@ class BlameStoriesTest extends SweepLimitStories {
     story.forgetInARebuild(() -> empty(folder));
 
     assertThat(rows()).hasSize(256).extracting(Subtree::objects).containsOnly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/trash-hid-what-waits.md",
+      withExceptions = AssertionError.class)
+  void andSoDoesOneMore() {
+    story.order(new Order.Pause("checking"));
+    long[] folder = story.folder(257, 1);
+
+    story.forgetInARebuild(() -> empty(folder));
+
+    assertThat(rows()).hasSize(257);
   }
 
   @Test

@@ -43,6 +43,23 @@ class WayBackStoriesTest extends RescueStories {
   }
 
   @Test
+  void aDroppedReferenceToItselfAndANewLinkAreNoMove() {
+    story.order(new Order.SetGrace(600_000));
+    long page = folder[2];
+    long listing = story.child(ROOT);
+    story.link(page, page);
+    long tid =
+        story.commit(
+            draft -> draft.unlink(parent, folder[1]).unlink(page, page).link(listing, page));
+    story.unlink(listing, page);
+
+    undo(tid, true);
+
+    assertThat(newest(parent).refs()).contains(folder[1]);
+    assertThat(newest(page).refs()).containsExactly(page);
+  }
+
+  @Test
   void noBodyComesBackThatHoldsAReclaimedId() {
     story.ask(() -> story.client.declare(true));
     long tid = emptyTheFolderAndLoseOne();
