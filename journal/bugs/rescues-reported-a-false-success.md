@@ -13,4 +13,6 @@
 
 The simulator's oracle knew that the refusal of `relink --commit` was wrong, but no story made that call after a rebuild. `RescueHistoriesTest` now also compares the verdict on each of its random undos with the true graph.
 
+**The fix caused a crash.** The check explained several objects at once in forked fibers. `fork` passes on only `Unavailable`, so with the collectors down the `Refusal` of `explain` ended the gateway. `SubtreeRestoreTest` showed it. The objects are now explained in turn.
+
 **Left.** What a later commit drops inside the trash stays listed under the first commit and its token. The plan names what it links, but does not say which of those a later commit has moved.

@@ -178,7 +178,7 @@ class CarriedStatesTest {
                 .build());
         client.finish(write.getRequestId());
       }
-      case 2 -> succeed(live, "undo", client.commit(write.build()));
+      case 2 -> client.operator().undo(client.commit(write.build()));
       case 3 -> commit(it -> it.addEditsBuilder().setId(id).addAllAdd(distinct));
       case 4 -> commit(it -> it.addEditsBuilder().setId(id).addAllDrop(distinct));
       case 5 -> commitInParts(write.build());

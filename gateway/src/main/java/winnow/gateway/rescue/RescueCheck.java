@@ -1,7 +1,5 @@
 package winnow.gateway.rescue;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,7 +10,6 @@ import winnow.gateway.RescueEvidence;
 import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.UndoCalls;
-import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -27,8 +24,6 @@ import winnow.runtime.Unavailable;
 public final class RescueCheck {
   /** Up to so many objects are looked up one by one, which needs no verdict of the judge. */
   private static final int MOST_EXPLAINED = Api.MAX_RELINKED;
-
-  private static final int EXPLAINED_AT_ONCE = 4;
 
   /** What the check has found. */
   public sealed interface Verdict {}
@@ -90,13 +85,10 @@ public final class RescueCheck {
   private Verdict reached(long[] ids, long made, Predicate<Explanation> mayBeDetached) {
     long[] doubted = ids.length > MOST_EXPLAINED ? evidence.markedAmong(ids, made) : ids;
     long[] first = Arrays.copyOf(doubted, Math.min(doubted.length, MOST_EXPLAINED));
-    for (List<Long> some : Lists.partition(Longs.asList(first), EXPLAINED_AT_ONCE)) {
-      List<Promise<Verdict>> verdicts =
-          some.stream().map(id -> database.loop().fork(() -> reached(id, mayBeDetached))).toList();
-      for (Verdict verdict : Promise.awaitAll(verdicts)) {
-        if (!(verdict instanceof Kept)) {
-          return verdict;
-        }
+    for (long id : first) {
+      Verdict verdict = reached(id, mayBeDetached);
+      if (!(verdict instanceof Kept)) {
+        return verdict;
       }
     }
     return first.length == doubted.length

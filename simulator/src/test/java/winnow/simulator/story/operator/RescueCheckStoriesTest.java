@@ -1,22 +1,27 @@
 package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static winnow.simulator.story.Story.ROOT;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.gateway.Refusal;
+import winnow.gateway.rescue.RescueCheck;
 import winnow.gateway.rescue.RescueCheck.Kept;
 import winnow.gateway.rescue.RescueCheck.LeftBehind;
 import winnow.gateway.rescue.RescueCheck.NotKnown;
 import winnow.gateway.rescue.RescueCheck.Unreached;
 import winnow.gateway.rescue.RescueCheck.Verdict;
+import winnow.model.Role;
 import winnow.model.message.Api;
 import winnow.model.message.Order;
+import winnow.runtime.Unavailable;
 import winnow.simulator.story.Story;
 
 /** A rescue is called a success only if the root reaches all that it was meant to bring back. */
@@ -100,6 +105,22 @@ class RescueCheckStoriesTest extends RescueStories {
     undoAndCheck(outer, true);
 
     assertThat(story.ask(() -> story.client.explain(folder[2])).detachedBy()).isEqualTo(inner);
+  }
+
+  @Test
+  void withoutCollectorsThereIsNoVerdictUntilTheyAreBack() {
+    long[] folder = story.folder(3, 16);
+    long tid = story.unlink(ROOT, folder[0]);
+    stopCollectors();
+    long made = undo(tid, true).tid();
+    Function<RescueCheck, Verdict> question = it -> it.ofUndo(new Api.Undo(tid, true, false), made);
+
+    assertThatThrownBy(
+            () -> story.rest.within("an answer", () -> story.client.checkRescue(question)))
+        .isInstanceOfAny(Refusal.class, Unavailable.class);
+
+    story.restart(story.fleet.nodes(Role.COLLECTOR));
+    assertThat(check(question)).isEqualTo(new Kept());
   }
 
   private Verdict undoAndCheck(long tid, boolean linksOnly) {
