@@ -142,6 +142,7 @@ final class GatedTransport implements RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     gate.stand(request);
+    gate.updateCandidateList();
     RaftPeerId voter = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
     redial.asking(voter);
     RequestVoteReplyProto reply =

@@ -96,6 +96,7 @@ final class OpenLog implements Closeable {
     candidacy.beginAsFollower();
     VoteFile.install(division);
     Eviction.install(division.getRaftLog());
+    gate.updateCandidateList();
     gate.setRunning(true);
     // A state that was copied, or outlived its log, may be from a term that the log never saw.
     // Ratis also reads a term file that it fails to look at as term 0.

@@ -71,9 +71,11 @@ final class RaftMessageFilter {
 
   synchronized void setRunning(boolean running) {
     this.running = running;
-    if (running) {
-      list.update(division.get());
-    }
+  }
+
+  /** See {@link CandidateList#update}. Appends do this by themselves. */
+  void updateCandidateList() {
+    list.update(division.get());
   }
 
   /** The newest list in the log, committed or not. None if the log knows of no change. */
@@ -171,7 +173,6 @@ final class RaftMessageFilter {
     if (abstention.lasts()) {
       throw new IOException("this member is slow, and lets another lead");
     }
-    list.update(division.get());
     if (!request.getPreVote()) {
       syncTerm();
     }
