@@ -54,12 +54,17 @@ The testers' scripts, unchanged, on five cores of a crowded machine. The figures
 
 | flood | 0.5.0 | now | with ten times the callers |
 | --- | --- | --- | --- |
-| 400 of `list-commits`, after 2.4 million writes | Two members died | All answered in 4 s | All in 44 s |
+| 400 of `list-commits`, after 2.4 million writes | Two members died | All answered in 4 s | All in 44 and 66 s |
 | 200 of `log`, and of `plan-undo`, at 256 MiB | Two members died of each | All answered | No death. 1,786 and 1,457 were answered in 15 s |
-| 900 editors of wide lists | About 40 edits. A small commit waited 199 s | 1,270 edits, and 2 s | 5,039 edits, and 11 s |
-| 400 of `plan-undo` | No plan. A small commit waited 74 s | 49 plans, and 1 s | 85 plans, and 1 s |
+| 900 editors of wide lists | About 40 edits. A small commit waited 199 s | 1,270 edits, and 2 s | Not reliably within its 30 s: see below |
+| 400 of `plan-undo` | No plan. A small commit waited 74 s | 49 plans, and 1 s | 85 and 33 plans, and 1 s |
 
-With 9,000 editors the stores were at times over 15 s behind the log. Probably that is the work of applying the edits that were accepted, each of which loads a list on every copy, but it was not profiled.
+With 9,000 editors no node died, and 3,500 to 5,500 edits were stored. But a small commit waited 11 s in one run, and 26 and 34 s in two runs after the calls that wait for memory were counted again. The script allows 30 s.
+The machine was far more crowded by then, so whether that bound matters is not known. The stores were at times over 15 s behind the log, at which the ledger refuses all their commits.
+Probably that is the work of applying the edits that were accepted: one copy tries an edit, and every copy loads its list to apply it. It was not profiled.
+
+**Tried and taken out.** A store that was behind the log refused trials that had to load a wide list. The waits were 13 and 40 s, and that refusal was not among the six commonest answers.
+What is left to try is for the ledger to admit edits by the width of their lists, or a drop that does not load the list.
 
 Nineteen of `EveryCallTest`'s floods of reads and questions were also run at once, by hand, with 2,850 callers on the same five cores as the nodes. No node of 256 MiB died in the two minutes that were watched.
 But a small read and commit took from 0.7 to 27 s. The gateway was the busiest process. Where they waited was not measured.
