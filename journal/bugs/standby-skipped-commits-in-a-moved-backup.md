@@ -15,6 +15,6 @@ Reading the code for the same mistake gave three more, which are fixed with it:
 
 **Options that lost.** Storing the file's random key in the standby's place is exact, but needs cluster version 7, and would read a whole day of log again after each move. Only checking the first TID, which was the first guess, is safe for commits but not for sweeps, and strands a standby that could go on.
 
-**Cost.** When a follower starts, it reads the indexes of the earlier files back to the last sweep, and those of their parts that have sweeps. Damage in one of those stops it, with a message.
+**Cost.** When a follower starts, it reads the indexes of the earlier files back to the last sweep, and those of their parts that have sweeps. Damage in one of those stopped it, which was [a bug of its own](standby-stopped-at-a-file-it-had-applied.md).
 
 **Tests.** `BackupReplayTest.inACopyThatWentOnByItselfItSkipsNoCommitAndNoSweep` and `itLeavesNoLostHistoryForThatOfAnEarlierCopy`.

@@ -105,7 +105,7 @@ record BackedUpState(
       return fromAnyBase(last, reading, notes);
     } catch (BadFile e) {
       long needed = Math.max(tid, sweptThrough);
-      Stretch sound = needed < last.head().through() ? filesOf(last).withSoundLog() : last;
+      Stretch sound = needed <= last.head().through() ? filesOf(last).withSoundLog() : last;
       if (sound.equals(last) || sound.head().through() < needed) {
         throw e;
       }

@@ -16,6 +16,8 @@ import winnow.backup.folder.Piece;
 import winnow.backup.folder.Selection;
 import winnow.backup.folder.Stretch;
 import winnow.backup.folder.StretchFiles;
+import winnow.backup.storage.BadFile;
+import winnow.ledger.BackupCalls;
 import winnow.model.IdSet;
 import winnow.model.Standby;
 import winnow.transfer.ReclaimedSet;
@@ -217,15 +219,14 @@ final class BackupReplay {
     var stored = new StretchFiles(files, stretch, catalog.partitions());
     for (int file = first - 1; file >= 0 && !log.get(file).isOld(); file--) {
       LongSummaryStatistics sweeps = new LongSummaryStatistics();
-      stored
-          .log(file)
-          .read(
-              Selection.SWEEPS,
-              piece -> {
-                if (piece instanceof Piece.Reclaimed gone) {
-                  sweeps.accept(gone.after() + 1);
-                }
-              });
+      try {
+        readSweeps(stored, file, gone -> sweeps.accept(gone.after() + 1));
+      } catch (BadFile e) {
+        if (lacksNoSweepBefore(stored, first)) {
+          break;
+        }
+        throw e;
+      }
       if (sweeps.getMax() > place.swept()) {
         first = file;
       }
@@ -237,44 +238,80 @@ final class BackupReplay {
   }
 
   /**
+   * Tells without reading the earlier files. The catalog counts all that the primary has reclaimed,
+   * so the standby's own ids and those of the files from this one on must come to as many.
+   */
+  private boolean lacksNoSweepBefore(StretchFiles stored, int first) {
+    BackupCalls.Place end = stored.stretch().head().place();
+    if (writer.place().swept() >= end.position()) {
+      return true;
+    }
+    ReclaimedSet known = reclaimedBy.apply(writer.mark());
+    for (int file = first; file < stored.stretch().log().size(); file++) {
+      readSweeps(stored, file, gone -> known.addAll(gone.ids()));
+    }
+    return known.size() == end.reclaimed();
+  }
+
+  private static void readSweeps(
+      StretchFiles stored, int file, Consumer<Piece.Reclaimed> receiver) {
+    stored
+        .log(file)
+        .read(
+            Selection.SWEEPS,
+            piece -> {
+              if (piece instanceof Piece.Reclaimed gone) {
+                receiver.accept(gone);
+              }
+            });
+  }
+
+  /**
    * Goes over a gap, to the first end of a file of the log at which the state is whole again.
    * Returns the index of that file's stretch.
    *
-   * <p>It reclaims before it writes, so a pause or a hold stops it while the standby is still
-   * whole, and a full disk gets room first.
+   * <p>It reads all its files through, then reclaims, and then writes. So a bad file, a pause or a
+   * hold stops it while the standby is still whole, and a full disk gets room first.
    */
   private int leap(Catalog catalog, List<Stretch> ahead) {
     List<Stretch> sources = sourcesOfALeap(ahead).orElseThrow(() -> gap(whyNoLeap(ahead)));
     Stretch last = sources.getLast();
     long tid = last.head().through();
+    if (writer.standby().problem().endsWith(AWAITS_A_SCAN)) {
+      writer.report("");
+    }
+    var state = new BackedUpState(files, catalog, sources, tid, Long.MAX_VALUE);
+    boolean writes = tid != writer.place().through();
+    if (writes && writer.place().isWhole()) {
+      state.read(_ -> {});
+    }
+    BackedUpState.Found sweeps = state.readSweeps();
     if (sources.stream().anyMatch(it -> !it.start().base() && it.hasObjects())) {
       notes.accept(
           "The backup has a gap after TID %d. The standby takes all that changed until TID %d from its scan, and cannot be promoted meanwhile."
               .formatted(writer.place().through(), tid));
     }
-    if (writer.standby().problem().endsWith(AWAITS_A_SCAN)) {
-      writer.report("");
-    }
-    var state = new BackedUpState(files, catalog, sources, tid, Long.MAX_VALUE);
     ReclaimedSet gone = reclaimedBy.apply(writer.mark());
-    BackedUpState.Found sweeps = state.readSweeps();
     int file = Math.max(0, last.log().size() - 1);
     long swept = Math.max(writer.place().swept(), sweeps.swept().get());
     var end = new Standby.Place(last.start().key(), file, tid, 0, swept);
     Standby.Place midway = writer.place().leapingTo(tid);
-    if (tid == writer.place().through()) {
-      reclaim(sweeps.reclaimed(), gone, midway, end);
-    } else {
-      reclaim(sweeps.reclaimed(), gone, midway, midway);
+    IdSet rest = reclaimAllButTheLast(sweeps.reclaimed(), gone, midway);
+    if (writes) {
+      if (!rest.isEmpty()) {
+        writer.reclaim(rest, midway);
+      }
       write(state, gone, midway);
       writer.reach(end);
+    } else {
+      writer.reclaim(rest, end);
     }
     return sources.size() - 1;
   }
 
-  /** Adds the ids to {@code gone}. A million take one step, which goes straight to {@code end}. */
-  private void reclaim(
-      ReclaimedSet reclaimed, ReclaimedSet gone, Standby.Place midway, Standby.Place end) {
+  /** Adds the ids to {@code gone}. Returns those of the last step, which takes up to a million. */
+  private IdSet reclaimAllButTheLast(
+      ReclaimedSet reclaimed, ReclaimedSet gone, Standby.Place midway) {
     IdSet fresh = new IdSet();
     reclaimed.forEachBatch(
         RECLAIMED_A_STEP,
@@ -285,7 +322,7 @@ final class BackupReplay {
             writer.reclaim(fresh.take(RECLAIMED_A_STEP), midway);
           }
         });
-    writer.reclaim(fresh, end);
+    return fresh;
   }
 
   private void write(BackedUpState state, ReclaimedSet gone, Standby.Place midway) {

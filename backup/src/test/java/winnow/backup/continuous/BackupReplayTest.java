@@ -239,9 +239,7 @@ class BackupReplayTest {
     unlogged.addAll(sinceTheCopy);
     loggedSweeps = sweepsInTheCopy;
     if (onlyASweep) {
-      while (sweeps.isEmpty()) {
-        sweep();
-      }
+      sweepSome();
     } else {
       commit(3, 10);
     }
@@ -302,9 +300,7 @@ class BackupReplayTest {
     logStep();
     load(OptionalLong.empty());
     long before = commits.lastKey();
-    while (sweeps.isEmpty()) {
-      sweep();
-    }
+    sweepSome();
     commit(3, 10);
     missTheLog();
     scan();
@@ -317,6 +313,116 @@ class BackupReplayTest {
     isHeld = false;
     follow();
     assertThat(standby.keySet()).isEqualTo(primary.keySet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBadFileOfAScanStopsItBeforeTheLeapAndNotInside(boolean isLarge) throws IOException {
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    load(OptionalLong.empty());
+    long before = commits.lastKey();
+    sweepSome();
+    commit(3, 10);
+    missTheLog();
+    // The log is read before the scan, and this is more than a record takes.
+    commit(isLarge ? 20 : 1, isLarge ? 1_000_000 : 10);
+    logStep();
+    scan();
+    Path part = path.resolve(last().objectsFile(0));
+    byte[] sound = Files.readAllBytes(part);
+    Files.delete(part);
+
+    assertThatThrownBy(this::follow).isInstanceOf(BadFile.class);
+    assertThat(progress.place().isWhole()).isTrue();
+    assertThat(progress.place().through()).isEqualTo(before);
+
+    Files.write(part, sound);
+    follow();
+    assertThat(standby.keySet()).isEqualTo(primary.keySet());
+  }
+
+  @Test
+  void aSmallLeapThatReclaimsNothingIsOneStep() {
+    load(OptionalLong.empty());
+    commit(3, 10);
+    missTheLog();
+    scan();
+
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+    assertThat(stepsNotWhole).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itNeedsNoEarlierFileThatItHasApplied(boolean withSweeps) throws IOException {
+    load(OptionalLong.empty());
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    if (withSweeps) {
+      sweepSome();
+    }
+    logStepOfANewRun();
+    for (int run = 0; run < 2; run++) {
+      commit(40, 1);
+      logStepOfANewRun();
+    }
+    follow();
+    Files.delete(path.resolve(last().logFile(1) + "/000000"));
+    if (withSweeps) {
+      sweepSome();
+    }
+    commit(3, 10);
+    logStepOfANewRun();
+
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+    assertThat(standby.keySet()).isEqualTo(primary.keySet());
+  }
+
+  @Test
+  void inACopyItDoesNotPassABadFileWithASweepThatItLacks(@TempDir Path copy) throws IOException {
+    load(OptionalLong.empty());
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    copyTo(copy);
+    logStepOfANewRun();
+    logStepOfANewRun();
+    follow();
+    long before = commits.lastKey();
+
+    moveTo(copy);
+    sweepSome();
+    logStepOfANewRun();
+    commit(3, 10);
+    logStepOfANewRun();
+    Files.delete(copy.resolve(last().logFile(1) + "/000000"));
+
+    assertThatThrownBy(this::follow).isInstanceOf(BadFile.class);
+    assertThat(progress.place().through()).isEqualTo(before);
+  }
+
+  @Test
+  void aMissingPartWithOnlyASweepCostsARestoreNoCommit() throws IOException {
+    commit(400, 1);
+    commit(40, 1);
+    logStep();
+    long tid = commits.lastKey();
+    sweepSome();
+    logStep();
+    Files.delete(path.resolve(last().logFile(0) + "/000001"));
+
+    assertThat(FolderCheck.of(files).proven().describeCoverage()).endsWith(" to " + tid);
+    assertThat(new Restore(files, OptionalLong.of(tid), (_, _, _) -> {}).objects())
+        .isEqualTo(commits.get(tid).size());
+    assertThatThrownBy(() -> new Restore(files, OptionalLong.empty(), (_, _, _) -> {}))
+        .hasMessageContaining("is missing");
   }
 
   @Test
@@ -488,6 +594,12 @@ class BackupReplayTest {
     }
   }
 
+  private void sweepSome() {
+    for (int before = sweeps.size(); sweeps.size() == before; ) {
+      sweep();
+    }
+  }
+
   private void logStep() {
     logStep(true);
   }
@@ -562,7 +674,8 @@ class BackupReplayTest {
   }
 
   private Stretch.Head head() {
-    return new Stretch.Head(commits.lastKey(), new BackupCalls.Place(clock, 0), nextId, 0);
+    long gone = sweeps.headMap(loggedSweeps, true).values().stream().mapToLong(IdSet::size).sum();
+    return new Stretch.Head(commits.lastKey(), new BackupCalls.Place(clock, gone), nextId, 0);
   }
 
   private void load(OptionalLong at) {
