@@ -112,7 +112,8 @@ class FormatsTest {
         assertThat(pauses.getLast().getReason()).contains(questions.getFirst().toString());
       }
       assertThat(client.explain(RECLAIMED).getSummary())
-          .containsPattern(knowsAges ? "\\((about|at least) \\d+ \\w+ ago" : "\\(before the upgrade");
+          .containsPattern(
+              knowsAges ? "\\((about|at least) \\d+ \\w+ ago" : "\\(before the upgrade");
       AuditReply audit = client.operator().audit();
       assertThat(audit.getExamplesList()).isEmpty();
       assertThat(audit.getReachable()).isEqualTo(audit.getObjects() - 2);

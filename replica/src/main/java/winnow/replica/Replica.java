@@ -68,6 +68,11 @@ public interface Replica {
   /** Present while this copy lacks some of what the log held before its start. */
   Optional<Filling> filling();
 
+  /** Whether it has reached the log's end since it was opened. */
+  default boolean hasCaughtUpOnce() {
+    return true;
+  }
+
   /** Whether it is an old copy that is {@link #filling}. */
   default boolean isCatchingUp() {
     return filling().filter(it -> it.since() > 0).isPresent();

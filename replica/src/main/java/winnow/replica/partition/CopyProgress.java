@@ -59,7 +59,7 @@ final class CopyProgress {
         .report(
             new Heartbeat.Progress(
                 copy.partition(),
-                confirmed && copy.isWhole(),
+                isOfUse(),
                 applier.position(),
                 saver.durable(),
                 applier.time().clockMs(),
@@ -67,6 +67,11 @@ final class CopyProgress {
                 saver.durableMs(),
                 upkeep(),
                 applier.waits()));
+  }
+
+  /** A copy that has just been filled begins to serve only with its next pull. */
+  private boolean isOfUse() {
+    return confirmed && copy.isWhole() && (behind || copy.isServing());
   }
 
   private Upkeep upkeep() {

@@ -175,7 +175,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     return scope.isServing();
   }
 
-  boolean hasCaughtUpOnce() {
+  @Override
+  public boolean hasCaughtUpOnce() {
     return progress.hasCaughtUpOnce();
   }
 

@@ -171,6 +171,8 @@ public final class FreeingPlanner {
     giveUpPlansThatDoNotFit();
     Plan plan =
         plans().stream()
+            // A set that was open when this copy stopped may have been given up since.
+            .filter(it -> it.isExecuted() || replica.hasCaughtUpOnce())
             .filter(it -> !it.hasFoundAll() || !it.hasExcludedAll())
             .findFirst()
             .orElse(null);
