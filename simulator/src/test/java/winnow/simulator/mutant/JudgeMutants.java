@@ -89,14 +89,10 @@ final class JudgeMutants {
           new Mutant(
               "pass_ranks_the_path",
               drop(RANKING, "offer(step.cell(), slots.at(++depth), above.cell().id);")),
-          new Mutant("pass_lowest_offer", swap(RANKING, "rank.isBelow(rankOf(cell))", "true")),
           new Mutant("pass_seats_at_its_end", swap(RANKING, "Times.has(seat.times, end)", "true")),
           new Mutant(
               "pass_dates_references",
-              swap(CELLS, "Times.and(times, referents.timesAt(i))", "times")),
-          new Mutant(
-              "pass_ends_with_a_row",
-              drop(CELLS, "budget.endWith(cell.knownThrough(), times[0]);")));
+              swap(CELLS, "Times.and(times, referents.timesAt(i))", "times")));
 
   private static final List<Mutant> ALONE =
       List.of(
@@ -319,6 +315,18 @@ final class JudgeMutants {
                   "pass_doubts_without_support", never(DOUBT, "cell.support == Hints.ABSENT")),
               "sweep.RankStoriesTest",
               "aRingThatABuildLeftWithoutSupportsFallsWithItsFolder",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("pass_lowest_offer", swap(RANKING, "rank.isBelow(rankOf(cell))", "true")),
+              "judge.PassStoriesTest",
+              "aParentThatTwoClimbsLowerEndsBelowBothObjects",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "pass_ends_with_a_row",
+                  drop(CELLS, "budget.endWith(cell.knownThrough(), times[0]);")),
+              "judge.PassStoriesTest",
+              "aDetachBehindMoreChangesThanARowBringsIsSeen",
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
