@@ -65,6 +65,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A build has one owner](build-owner.md)
 - [Audits and builds for two billion objects](audits-that-go-on.md)
 - [A lost partition is built alone](partial-builds.md)
+- [Supports are mended through the log](mending-supports.md)
 
 ## Stores and disk space
 
@@ -164,6 +165,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [An undo and the work of later commits](undo-and-later-work.md)
 - [Folders and buckets share one format, whose files never change](backups-in-buckets.md)
 - [A standby is an import that stays open](standby.md)
+- [Checking a rescue](checking-a-rescue.md)
 
 ## The runtime and the code
 
@@ -180,6 +182,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [A gateway's call stays on one thread](one-thread.md)
 - [Where a commit's CPU goes](commit-cpu.md)
 - [A whole database in one process](one-process.md)
+- [Admitting calls](admitting-calls.md)
 
 ## Tests and trials
 
@@ -205,6 +208,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Trials of the first fixes after 0.4.0](tested-after-0.4.0.md)
 - [The upgrade to 0.5.0, and a soak of two hours](tested-for-0.5.0.md)
 - [The reproduction scripts of earlier bugs, run before 0.5.0](reproductions-for-0.5.0.md)
+- [Testing after 0.5.0](tested-after-0.5.0.md)
 
 ## Measurements
 
@@ -226,3 +230,4 @@ Bugs have [an index of their own](bugs/README.md).
 - [Two billion objects on 64 machines](two-billion-objects.md)
 - [What would gain most after 0.3.0](after-0.3.0.md)
 - [Counters for diagnosis, as of 0.3.0](counters.md)
+- [What the fixes since 0.5.0 cost a commit](cost-of-the-fixes-since-0.5.0.md)

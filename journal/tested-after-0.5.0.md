@@ -40,7 +40,13 @@ New seeds found that the first fix of [builds' patience](bugs/build-gave-up-by-t
 - The reclaim lag was about 6 s too low near faults, in 66 of 1,521 looks.
 - Not tried: 2 GiB under faults, repair at 85%, EDQUOT, hour-long backlogs, and a mend of supports on many machines.
 
-**ZODB.**
+**Backups.**
+- A standby may stick in a copy of its backup, if the old place began a new base after the copy was made.
+- A passing 500 or 504 for an existing key may count as damage.
+- A `promote` that is killed against a ledger of 0.5.0 may never set the safeguards.
+
+**ZODB and rescues.**
+- `undo` may say that all is kept, though a subfolder that a later commit dropped has been reclaimed.
 - A migration from RelStorage with history once stopped with "it may be damaged" while packs ran.
 - A restored working copy leaves its baseline unlocked. `deleted.csv` has hex oids, and `--oid` takes decimal.
 - `winnow-zodb --help` without ZODB ends in a traceback.

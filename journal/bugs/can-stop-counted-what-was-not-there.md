@@ -11,3 +11,5 @@
 - **Option.** Sending no heartbeats after SIGTERM would need no counter, but the node would still count for two seconds, and a store's last save must be heard.
 - **Cost.** While a job has too few sound nodes, `can-stop` also refuses its other nodes, even dead ones.
 - **Tests.** Three in `ZoneStoriesTest`, which failed before.
+
+**Still open.** The tester of this fix found a fourth way, which 0.5.0 has too. If the gateways reach only one store of a partition, `can-stop` allows that store to stop. A gateway reports only how many partitions it cannot reach, and not which stores. `theOnlyStoreThatTheGatewaysReachIsNeeded` is expected to fail.

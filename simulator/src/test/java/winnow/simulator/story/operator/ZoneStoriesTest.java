@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
@@ -122,7 +123,26 @@ class ZoneStoriesTest {
   }
 
   @Test
-  void norDoesANodeThatHasBeenToldToStop() {
+  @ExpectedToFail(
+      value = "journal/bugs/can-stop-counted-what-was-not-there.md",
+      withExceptions = AssertionError.class)
+  void theOnlyStoreThatTheGatewaysReachIsNeeded() {
+    Story three = new Story();
+    three.rest.await("health", () -> three.client.status().healthy());
+
+    for (Node gateway : three.fleet.nodes(Role.GATEWAY)) {
+      three.world.wires().cut(gateway.name(), "store-2");
+      three.world.wires().cut(gateway.name(), "store-3");
+    }
+    three.world.runFor(20_000);
+
+    assertThat(three.status().resilience().busy())
+        .extracting(Status.Needed::name)
+        .contains("store-1");
+  }
+
+  @Test
+  void aNodeThatHasBeenToldToStopDoesNotCount() {
     story.rest.await("health", () -> story.client.status().healthy());
 
     for (String name : List.of("gateway-2", "store-1")) {
