@@ -15,7 +15,7 @@ The rule is that a safeguard is durable, or its request fails.
 
 - `RefusedLinkReport.send` takes the targets from the writes themselves, with the objects that they change, and reads the staged parts again, one at a time. If the parts have gone meanwhile, it reports links that were not seen.
 - `RefusedLinkKeeper.keep` drops nothing. What does not fit in the list keeps all orphans, as too many known orphans always did. It skips a repeat only if the committed state has all of it. Before, a second refused upload could be answered while the first one's record was still on its way.
-- A refusal is logged with the room that it needs, and the disks lack room until they would take that much. If the size is not known, the window begins after the full ten minutes. That is so for `keep`, and for every refusal until the upgrade is finalized.
+- A refusal is logged with the room that it needs, and the disks lack room until they would take that much. If the size is not known, they must have [room for the largest transaction](refusal-of-unknown-size-outlasted-the-full-disk.md). That is so for `keep`, and for every refusal until the upgrade is finalized.
 
 | option | why not |
 | --- | --- |

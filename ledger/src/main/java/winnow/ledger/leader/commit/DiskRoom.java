@@ -42,6 +42,12 @@ import winnow.store.objects.ListEdits;
  * an older copy has yet to write, so a partition takes commits only while it has a newer one.
  */
 final class DiskRoom {
+  /** The room that a transaction at every limit may take. */
+  static final long LARGEST_TRANSACTION_BYTES =
+      Api.MAX_TRANSACTION_BYTES
+          + (long) Api.MAX_TRANSACTION_WRITES * HeaderPage.MAX_ROW_BYTES
+          + ListEdits.mostDiskBytes(Api.MAX_REPLACED_REFS);
+
   /** A minute of heartbeats. */
   private static final int MOST_MARKS = 240;
 

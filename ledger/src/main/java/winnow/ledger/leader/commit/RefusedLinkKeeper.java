@@ -44,10 +44,14 @@ final class RefusedLinkKeeper {
         disks.hasFullNode()
             || state.refusedLinks().groups().stream()
                 .filter(group -> nowMs() <= group.atMs() + RefusedLinks.WAITS_MS)
-                .anyMatch(it -> it.neededBytes() == 0 || !disks.hasRoomToGrow(it.neededBytes()));
+                .anyMatch(it -> !disks.hasRoomToGrow(roomFor(it)));
     if (lacksRoom) {
       fullAtMs = nowMs();
     }
+  }
+
+  private static long roomFor(RefusedLinks.Group group) {
+    return group.neededBytes() == 0 ? DiskRoom.LARGEST_TRANSACTION_BYTES : group.neededBytes();
   }
 
   /**
