@@ -1,7 +1,6 @@
 package winnow.gateway.commit;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import winnow.gateway.NewestPosition;
 import winnow.ledger.CommitCalls;
@@ -21,22 +20,29 @@ import winnow.runtime.Unavailable;
 /**
  * Tells the ledger which orphans a commit would have linked or written, had the disks had room.
  * Only the index knows an orphan, and what the root reaches needs no keeping.
+ *
+ * <p>A link's target is kept even if the index cannot vouch for it. An object that is only written
+ * is not: nearly all of those are live, and too many of them would keep every orphan.
  */
 record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPosition) {
   /** What the index says of some ids. It cannot vouch for those that are {@code unsure}. */
   private record Sorted(IdSet orphans, IdSet unsure) {}
 
-  /** A transaction's writes so far, and those of their targets that are not yet reported. */
-  private record Seen(IdSet created, IdSet changed, IdSet targets) {
+  /**
+   * A transaction's writes so far.
+   *
+   * @param targets what they write or link, and is not yet reported
+   * @param linked those of the targets that they link
+   */
+  private record Seen(IdSet created, IdSet changed, IdSet targets, IdSet linked) {
     void add(long id, boolean creates, long[] links) {
       (creates ? created : changed).add(id);
       // A write begins an orphan's window again, as a link does.
       targets.add(id);
-      Arrays.stream(links).forEach(targets::add);
-    }
-
-    IdSet takeTargets() {
-      return targets.take(Math.toIntExact(targets.size())).without(created);
+      for (long link : links) {
+        targets.add(link);
+        linked.add(link);
+      }
     }
   }
 
@@ -49,30 +55,38 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
    * @param bytes the room that it needs
    */
   void send(Commit refused, Iterable<List<Api.Put>> staged, long bytes) {
-    var seen = new Seen(new IdSet(), new IdSet(), new IdSet());
+    var seen = new Seen(new IdSet(), new IdSet(), new IdSet(), new IdSet());
     refused.writes().forEach(it -> seen.add(it.id(), it.creates(), it.diff().added()));
     try {
       for (List<Api.Put> part : staged) {
         part.forEach(it -> seen.add(it.id(), it.version() == 0, it.refs()));
         if (seen.targets().size() >= Api.MAX_WRITES) {
-          report(seen.takeTargets(), false, bytes);
+          report(takeTargets(seen), false, bytes);
         }
       }
     } catch (Unavailable partsAreGone) {
-      report(seen.takeTargets(), true, bytes);
+      report(takeTargets(seen), true, bytes);
       throw partsAreGone;
     }
     boolean unseen = !seen.created().isEmpty() && !rootReachesAny(seen.changed());
-    report(seen.takeTargets(), unseen, bytes);
+    report(takeTargets(seen), unseen, bytes);
   }
 
   /** In a fiber. */
   void keep(long[] linked) {
-    report(IdSet.of(linked), false, 0);
+    report(sort(IdSet.of(linked)), false, 0);
   }
 
-  private void report(IdSet linked, boolean unseen, long bytes) {
-    Sorted targets = sort(linked);
+  private Sorted takeTargets(Seen seen) {
+    Sorted targets = sort(takeAll(seen.targets()).without(seen.created()));
+    return new Sorted(targets.orphans(), targets.unsure().and(takeAll(seen.linked())));
+  }
+
+  private static IdSet takeAll(IdSet ids) {
+    return ids.take(Math.toIntExact(ids.size()));
+  }
+
+  private void report(Sorted targets, boolean unseen, long bytes) {
     boolean keepsAny = unseen || !targets.orphans().isEmpty() || !targets.unsure().isEmpty();
     if (keepsAny) {
       long needed = cluster.topology().clusterVersion() >= 7 ? bytes : 0;

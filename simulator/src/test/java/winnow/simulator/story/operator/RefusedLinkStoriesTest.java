@@ -117,6 +117,39 @@ class RefusedLinkStoriesTest extends RescueStories {
   }
 
   @Test
+  void butRoomForTheLargestTransactionIsEnough() {
+    leaveFree(600_000);
+    keep(wanted);
+    for (Node store : story.fleet.nodes(Role.STORE)) {
+      store.machine().disk().setTotalBytes(1L << 40);
+      store.machine().disk().relent();
+    }
+    story.world.runFor(15_000);
+    assertThat(story.present(wanted)).containsExactly(wanted);
+
+    story.world.runFor(45_000);
+    assertThat(story.present(wanted)).as("one window after there is room").isEmpty();
+  }
+
+  /** Ids that the index cannot sort must not add up until all orphans are kept. */
+  @Test
+  void aRewriteOfALiveObjectKeepsNothingWhileTheIndexIsDown() {
+    refuseAWriteWhileTheIndexIsDown(folder[3]);
+
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has refused links"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-disk-kept-all-for-a-rewrite.md",
+      withExceptions = AssertionError.class)
+  void butARewriteOfAnOrphanKeepsIt() {
+    refuseAWriteWhileTheIndexIsDown(wanted);
+
+    assertOnlyTheWantedStays();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/full-disk-dropped-refused-links.md",
       withExceptions = AssertionError.class)
@@ -160,6 +193,14 @@ class RefusedLinkStoriesTest extends RescueStories {
     story.world.runFor(120_000);
 
     assertThat(story.status().reclaimLagMs()).isLessThan(60_000);
+  }
+
+  private void refuseAWriteWhileTheIndexIsDown(long id) {
+    leaveFree(600_000);
+    stopCollectors();
+    story.world.runFor(12_000);
+    refuse(story.transaction(20_000, draft -> draft.write(id)));
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
   }
 
   private void refuse(Api.Transaction transaction) {
