@@ -413,6 +413,55 @@ def test_so_does_an_object_that_only_refers_to_it(home: Path) -> None:
     assert "Restored /archive" in admin(home, "restore", "/archive", f"--oid={key}")
 
 
+def test_an_earlier_version_is_not_taken_for_the_item(home: Path) -> None:
+    ids = console(
+        home,
+        """
+        import sys, types
+        from persistent import Persistent
+        # The command needs only the name of the class in which Plone keeps a version.
+        name = "Products.CMFEditions.ArchivistTool"
+        module = sys.modules[name] = types.ModuleType(name)
+        module.ObjectData = type("ObjectData", (Persistent,), {"__module__": name})
+        app._setObject("press", Folder("press"))
+        version = app.version = module.ObjectData()
+        clone = version.object = Folder("press")
+        part = clone.part = PersistentMapping()
+        commit()
+        app._delObject("press")
+        del app.version
+        commit()
+        print(*(int.from_bytes(it._p_oid, "big") for it in (version, clone, part)))
+        """,
+    )
+
+    for id in ids.split():
+        assert "leads to no deleted item" in admin(home, "restore", "/press", f"--oid={id}")
+
+
+@pytest.mark.parametrize("top", ["key", "page", "part"])
+def test_a_page_is_not_taken_for_its_folder_of_the_same_name(home: Path, top: str) -> None:
+    id = console(
+        home,
+        f"""
+        app._setObject("press", Folder("press"))
+        app.press._setObject("press", Folder("press"))
+        page = app.press.press.aq_base
+        key = app.key = PersistentMapping(item=page)
+        part = page.part = PersistentMapping()
+        commit()
+        app._delObject("press")
+        del app.key
+        commit()
+        print(int.from_bytes({top}._p_oid, "big"))
+        """,
+    )
+
+    admin(home, "restore", "/press", f"--oid={id}")
+
+    assert console(home, "print(*app.press.objectIds())") == "press"
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="zodb-trash.md")
 def test_an_add_ons_record_is_restored_or_named(home: Path) -> None:
     console(

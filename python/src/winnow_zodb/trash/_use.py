@@ -9,6 +9,7 @@ import time
 from collections.abc import Container, Iterator
 
 import winnow
+from winnow_zodb._bodies import keeper_of
 from winnow_zodb.trash import TrashError
 
 _REFERRERS_A_PAGE = 1000
@@ -22,7 +23,9 @@ class SiteUse:
         self._live = live
         self._tops = tops
         self._since = client.read([]).tid
-        self._known: dict[int, bool] = {}
+        # A migration's keeper reaches every migrated object, and uses none.
+        keeper = keeper_of(client, client.get(winnow.ROOT))
+        self._known: dict[int, bool] = {keeper.id: False} if keeper else {}
 
     def includes(self, start: int) -> bool:
         """Whether a path from the root leads to the object, and passes none of the tops."""
