@@ -16,7 +16,7 @@ A rescue adds references, and a reference keeps nothing unless the root reaches 
 `RescueCheck` gets the request and the TID of its reply, and not what some attempt wrote. So a second run gets the same verdict. It asks two things:
 
 1. Does the root reach every parent that lost a reference in the commit, or every id of a relink? Up to 1,000 are explained one by one, which needs no verdict of the judge. More are first filtered by their marks, 1,000 to a call.
-2. Does anything still wait under the commit's mark? That is the row which the operator saw, so it finds later drops inside the tree and unlinked uploads alike.
+2. Does anything still wait under the commit's mark? That is the row which the operator saw, so it finds later drops inside the tree and unlinked uploads alike. A whole undo [leaves out what the commit created](bugs/complete-undo-was-called-detached.md).
 
 The answer is kept, still detached or not known, and only the first is a success.
 
@@ -35,7 +35,7 @@ The judge must have passed the rescue, and not the newest commit. Under steady l
 
 ## What it costs
 
-- `undo` exits 1 in three cases where it exited 0: the collectors cannot answer within `--timeout`; it puts a reference back into a parent that was already in the trash; or the commit also created objects without a link. In each, something that the operator may believe saved would have been reclaimed. An object that only gets its body back may still be as detached as it was before.
+- `undo` exits 1 in three cases where it exited 0: the collectors cannot answer within `--timeout`; it puts a reference back into a parent that was already in the trash; or, after `--links-only`, the commit also created objects without a link. In each, something that the operator may believe saved would have been reclaimed. An object that only gets its body back may still be as detached as it was before.
 - `undo` waits until the judge has taken the marks off.
 - A program that calls `undo` or `relink` must call `check-rescue` itself.
 - After a rebuild that left orphans of no known commit, an undo of an earlier commit is "not known" until those are gone. Before the upgrade is finalized the collectors cannot report that, and only the first question protects.

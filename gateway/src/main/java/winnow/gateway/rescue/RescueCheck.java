@@ -2,11 +2,13 @@ package winnow.gateway.rescue;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import winnow.gateway.Database;
 import winnow.gateway.Refusal;
 import winnow.gateway.RescueEvidence;
+import winnow.model.IdSet;
 import winnow.model.message.Api;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.UndoCalls;
@@ -54,7 +56,7 @@ public final class RescueCheck {
   }
 
   public Verdict ofRelinkedCommit(long commit, long made) {
-    return nothingWaits(commit, made);
+    return nothingWaits(commit, made, false);
   }
 
   public Verdict ofUndo(Api.Undo undo, long made) {
@@ -62,9 +64,7 @@ public final class RescueCheck {
     try {
       parents = RescueReads.idsOf(reads.droppedBy(undo.tid()));
     } catch (Refusal refusal) {
-      if (refusal.code() == Refusal.Code.UNAVAILABLE || reads.mayPassWithMore(refusal)) {
-        throw refusal;
-      }
+      throwIfItMayPass(refusal);
       // Past its window, what a commit dropped is forgotten as soon as its orphans are linked.
       parents = undo.linksOnly() ? evidence.writtenBy(made) : new long[0];
     }
@@ -75,7 +75,7 @@ public final class RescueCheck {
           it -> it.detachedBy() != 0 && (it.detachedBy() < undo.tid() || it.detachedBy() == made);
       verdict = and(verdict, () -> reached(evidence.writtenBy(made), made, isAsBefore));
     }
-    return and(verdict, () -> nothingWaits(undo.tid(), made));
+    return and(verdict, () -> nothingWaits(undo.tid(), made, !undo.linksOnly()));
   }
 
   private static Verdict and(Verdict first, Supplier<Verdict> next) {
@@ -110,15 +110,22 @@ public final class RescueCheck {
     };
   }
 
-  private Verdict nothingWaits(long commit, long made) {
-    List<UndoCalls.Orphans> shares = evidence.orphansOf(commit, Math.max(commit, made), 1);
-    long objects = shares.stream().mapToLong(UndoCalls.Orphans::count).sum();
+  /** A whole undo goes back to before the commit, so it does not miss what that created. */
+  private Verdict nothingWaits(long commit, long made, boolean isWhollyUndone) {
+    List<UndoCalls.Orphans> shares =
+        evidence.orphansOf(commit, Math.max(commit, made), isWhollyUndone ? Api.MAX_READ_IDS : 1);
+    IdSet listed = new IdSet();
+    shares.forEach(share -> listed.addAll(share.ids()));
+    IdSet created = isWhollyUndone ? createdAmong(listed, commit) : new IdSet();
+    listed.removeAll(created);
+    long objects = shares.stream().mapToLong(UndoCalls.Orphans::count).sum() - created.size();
     if (objects > 0) {
-      long id =
-          shares.stream()
-              .flatMapToLong(share -> Arrays.stream(share.ids().toArray()))
-              .min()
-              .orElseThrow();
+      if (listed.isEmpty()) {
+        return new NotKnown(
+            "Too many objects wait under commit %d to tell whether it created them all."
+                .formatted(commit));
+      }
+      long id = listed.take(1).toArray()[0];
       if (reached(id, _ -> false) instanceof Kept) {
         throw new Unavailable("the collectors have yet to judge the commit that linked " + id);
       }
@@ -126,5 +133,34 @@ public final class RescueCheck {
     }
     long standIn = CommitTops.standInAmong(shares);
     return standIn == 0 ? new Kept() : new NotKnown(CommitTops.describeStandIn(commit, standIn));
+  }
+
+  /**
+   * None if the commit only created objects, as an upload does: its undo takes nothing back, so
+   * whoever asks for one means to keep them.
+   */
+  private IdSet createdAmong(IdSet ids, long commit) {
+    IdSet created = new IdSet();
+    reads
+        .versions(ids.toArray())
+        .filter(it -> it.version() == commit)
+        .forEach(it -> created.add(it.id()));
+    if (created.isEmpty()) {
+      return created;
+    }
+    long[] rewritten;
+    try {
+      rewritten = RescueReads.idsOf(evidence.replacedBy(commit, false, Map.of(), reads.maxBytes()));
+    } catch (Refusal refusal) {
+      throwIfItMayPass(refusal);
+      return new IdSet();
+    }
+    return rewritten.length == 0 ? new IdSet() : created.without(IdSet.of(rewritten));
+  }
+
+  private void throwIfItMayPass(Refusal refusal) {
+    if (refusal.code() == Refusal.Code.UNAVAILABLE || reads.mayPassWithMore(refusal)) {
+      throw refusal;
+    }
   }
 }

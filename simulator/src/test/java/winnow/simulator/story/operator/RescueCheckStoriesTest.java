@@ -63,6 +63,31 @@ class RescueCheckStoriesTest extends RescueStories {
     assertThat(story.oracle.graph().orphans()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatTheUndoneCommitCreatedIsNotMissedAndHidesNothing(boolean dropsLater) {
+    story.order(new Order.SetGrace(600_000));
+    long unlinked = story.newId();
+    long[] folder = story.folder(3, 16);
+    long tid = story.commit(draft -> draft.unlink(ROOT, folder[0]).create(unlinked));
+    if (dropsLater) {
+      story.unlink(folder[0], folder[2]);
+    }
+
+    Verdict expected = dropsLater ? new LeftBehind(tid, 1, folder[2]) : new Kept();
+    assertThat(undoAndCheck(tid, false)).isEqualTo(expected);
+  }
+
+  @Test
+  void anUndoDoesNotVouchForAnUploadThatWasNeverLinked() {
+    story.order(new Order.SetGrace(600_000));
+    long upload = story.newId();
+    long tid = story.commit(draft -> draft.create(upload));
+
+    assertThat(check(it -> it.ofUndo(new Api.Undo(tid, false, false), tid)))
+        .isEqualTo(new LeftBehind(tid, 1, upload));
+  }
+
   @Test
   void aReferenceThatIsPutBackInsideTheTrashKeepsNothing() {
     story.order(new Order.SetGrace(600_000));
