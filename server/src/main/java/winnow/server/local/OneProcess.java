@@ -59,7 +59,8 @@ public final class OneProcess {
     Folders.makePrivate(Folders.parent(log(real)));
     Optional<String> grace = options.grace.map(Durations::format);
     List<String> command =
-        new ArrayList<>(NodeJvm.together(real, nodes(real, grace), OneProcess.class));
+        new ArrayList<>(
+            NodeJvm.together(real, nodes(Layout.read(real), real, grace), OneProcess.class));
     command.add(real.toString());
     grace.ifPresent(command::add);
     Libc.exec(command);
@@ -69,7 +70,7 @@ public final class OneProcess {
   public static void main(String[] args) throws InterruptedException {
     Path dir = Path.of(args[0]);
     Optional<String> grace = Arrays.stream(args).skip(1).findFirst();
-    NodeProcess.run(() -> nodes(dir, grace), _ -> announce(dir, grace));
+    NodeProcess.run(() -> nodes(Layout.read(dir), dir, grace), _ -> announce(dir, grace));
   }
 
   static Path log(Path dir) {
@@ -87,8 +88,10 @@ public final class OneProcess {
     }
   }
 
-  private static List<NodeSettings> nodes(Path dir, Optional<String> grace) {
-    Layout layout = Layout.read(dir);
+  static List<NodeSettings> nodes(Layout layout, Path dir, Optional<String> grace) {
+    // The window that the database began with must not undo a later 'winnow grace'.
+    Optional<String> newGrace =
+        grace.filter(it -> Durations.parse(it).toMillis() != layout.graceMs());
     return ROLES.stream()
         .map(
             role -> {
@@ -97,9 +100,9 @@ public final class OneProcess {
               text.put("log", log(dir).toString());
               // One lane for each role. Every further thread would cost an idle site CPU.
               text.put("cores", "1");
-              if (grace.isPresent() && role == Role.LEDGER) {
+              if (newGrace.isPresent() && role == Role.LEDGER) {
                 text.remove("first-grace");
-                text.put("grace", grace.get());
+                text.put("grace", newGrace.get());
               }
               return NodeSettings.parse(text);
             })
