@@ -48,5 +48,5 @@ The mend has not run on several machines, nor under a load of commits outside th
 
 ## What is left
 
-A flood still keeps a million objects of a level in each partition, and ends after 512 narrow levels. If it met one of those limits and found nothing new, the copies count as done.
+A flood still keeps a million objects of a level in each partition, and ends after 512 narrow levels. If it met one of those limits and found nothing new, the copies count as done. So does a copy that has walked three floods to their end, since [a queue in use](bugs/mend-never-ended-beside-a-queue.md) always has more to find. A subtree that moves hid from all three stays without supports too.
 So the far end of a long chain with several referrers a link has no supports, nor have the widest levels of a graph with many millions of folders in each partition.

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.rebuild.GraphSender.Receiver;
+import winnow.collector.rebuild.hints.HintCalls;
 import winnow.replica.Cluster;
 import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Unavailable;
@@ -78,7 +79,7 @@ final class BuildFlood {
       if (hasWritten) {
         writeAll(flood, false);
       }
-      flood.end(false);
+      flood.end(HintCalls.Outcome.NOTHING);
       throw e;
     }
     fanout.forEach(
@@ -87,7 +88,7 @@ final class BuildFlood {
             HintFlood.up(cluster.topology(), partition)
                 .forEach(copy -> awaitServing(copy, partition, caughtUp)));
     writeAll(flood, true);
-    flood.end(false);
+    flood.end(HintCalls.Outcome.NOTHING);
   }
 
   private void writeTheFull(HintFlood flood, SortedMap<Integer, Integer> unwritten) {

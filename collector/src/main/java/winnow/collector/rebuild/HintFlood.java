@@ -168,12 +168,12 @@ final class HintFlood {
   }
 
   /** Has the walkers forget it, and does not wait. */
-  void end(boolean isFinal) {
+  void end(HintCalls.Outcome outcome) {
     memories.forEach(
         (partition, memory) ->
             fanout
                 .network()
-                .call(walker(partition), new HintCalls.End(partition, memory, isFinal), PROBE_MS));
+                .call(walker(partition), new HintCalls.End(partition, memory, outcome), PROBE_MS));
   }
 
   private boolean isDone() {

@@ -83,9 +83,7 @@ public final class HintSetter {
   private Request.Done end(HintCalls.End request) {
     walker(request.memory());
     forget();
-    if (request.isFinal()) {
-      census.finish();
-    }
+    census.note(request.outcome());
     return new Request.Done();
   }
 

@@ -30,10 +30,17 @@ final class SupportCensus {
   private static final long CHECK_MS = 500;
   private static final long ASK_MS = 5_000;
 
+  /**
+   * A move can hide a subtree from one flood, so it asks again. But a queue that is in use has more
+   * to find for every flood, so it asks only until it has walked so many to their end.
+   */
+  private static final int MOST_FLOODS = 3;
+
   private final Replica replica;
   private final Index index;
   private final Gauge lacking;
   private boolean isDone;
+  private int floods;
 
   /** The row at which it waits, or {@link Hints#ABSENT}. */
   private long awaited = Hints.ABSENT;
@@ -61,7 +68,15 @@ final class SupportCensus {
     return !isDone && lacks(index.row(awaited));
   }
 
-  /** The copy has every support that a flood can give it. */
+  /** The copy was a walker of a flood that has ended. */
+  void note(HintCalls.Outcome outcome) {
+    floods += outcome == HintCalls.Outcome.WALKED ? 1 : 0;
+    if (outcome == HintCalls.Outcome.FINAL || floods >= MOST_FLOODS) {
+      finish();
+    }
+  }
+
+  /** The copy needs no further flood. */
   void finish() {
     if (!isDone) {
       isDone = true;

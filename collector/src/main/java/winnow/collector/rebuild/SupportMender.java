@@ -95,12 +95,13 @@ public final class SupportMender {
       try {
         int levels = flood.walk(0, this::logLevel);
         LOG.info("the flood has found {} supports in {} levels", found, levels);
-        flood.end(found == 0 && flood.hasLeftOut());
+        boolean isFinal = found == 0 && flood.hasLeftOut();
+        flood.end(isFinal ? HintCalls.Outcome.FINAL : HintCalls.Outcome.WALKED);
       } catch (Unavailable e) {
         LOG.warn(
             "the flood of supports will begin again, and keep what it has logged: {}",
             e.getMessage());
-        flood.end(false);
+        flood.end(HintCalls.Outcome.NOTHING);
       }
     }
 

@@ -100,11 +100,17 @@ public final class HintCalls {
 
   public record Lines(List<Lowered> lines) {}
 
-  /**
-   * Has a walker forget the flood.
-   *
-   * @param isFinal whether another flood could give it no more supports
-   */
+  /** What the end of a flood tells a walker that lacks supports. */
+  public enum Outcome {
+    /** The flood failed, or was a build's. */
+    NOTHING,
+    /** A mend went as far as it could. Another might get further. */
+    WALKED,
+    /** Another could give it no more supports. */
+    FINAL
+  }
+
+  /** Has a walker forget the flood. */
   @RequestId(value = 0x6f3dbea7e08690e2L, cost = Cost.PACED)
-  public record End(int partition, long memory, boolean isFinal) implements Request<Request.Done> {}
+  public record End(int partition, long memory, Outcome outcome) implements Request<Request.Done> {}
 }

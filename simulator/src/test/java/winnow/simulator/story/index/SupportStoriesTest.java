@@ -108,6 +108,27 @@ class SupportStoriesTest {
     assertThat(story.present(folder)).isEmpty();
   }
 
+  /** Each flood gets further along the queue than the last, or a slow one loses its head. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 600})
+  void aMendEndsBesideAQueueThatIsInUse(long stepMs) {
+    long[] jobs = story.treeWithParentPointers(2_000, 1);
+    buildWithoutAFlood();
+    story.world.wires().heal();
+    story.world.wires().delay(message -> is("GetLines").test(message) ? stepMs : 0);
+
+    for (int taken = 1; !story.status().healthy(); taken++) {
+      assertThat(taken).as("jobs taken while the mend went on").isLessThan(jobs.length / 2);
+      long head = jobs[taken - 1];
+      long next = jobs[taken];
+      story.commit(draft -> draft.unlink(ROOT, head).link(ROOT, next).unlink(next, head));
+      story.world.runFor(250);
+    }
+
+    story.world.wires().heal();
+    assertEveryCopyHasItsSupports();
+  }
+
   @Test
   @ExpectedToFail(value = "journal/mending-supports.md", withExceptions = AssertionError.class)
   void theFarEndOfALongChainGetsThemToo() {
