@@ -396,6 +396,29 @@ def test_neighbours_that_are_restored_oldest_first_keep_their_order(home: Path) 
     assert console(home, "print(*app.site.objectIds())") == "a b c d"
 
 
+def test_an_item_that_is_restored_twice_keeps_its_place(home: Path) -> None:
+    console(
+        home,
+        """
+        from OFS.OrderedFolder import OrderedFolder
+        app._setObject("twice", OrderedFolder("twice"))
+        for name in "abc":
+            app.twice._setObject(name, Folder(name))
+        commit()
+        for name in "ab":
+            app.twice._delObject(name)
+            commit()
+        """,
+    )
+    admin(home, "restore", "/twice/a")
+    console(home, "app.twice._delObject('a'); commit()")
+
+    for name in "ba":
+        admin(home, "restore", f"/twice/{name}")
+
+    assert console(home, "print(*app.twice.objectIds())") == "a b c"
+
+
 def test_so_does_an_object_that_only_refers_to_it(home: Path) -> None:
     key = console(
         home,

@@ -35,8 +35,9 @@ def put_in_order(
 
 
 def _once_ahead(client: winnow.Client, deletion: Deletion, folder: Any, ids: set[int]) -> set[int]:
-    """Those that stood before the item when they left the folder, or left before it came."""
-    ahead, left = set(), set(ids)
+    """Those that stood before the item when both were last there, or left before it came."""
+    ahead: set[int] = set()
+    left = set(ids)
     changes = (it.version for it in versions_of(client, counter_of(folder)))
     for tid in (it for it in changes if it < deletion.tid):
         if not left:
@@ -48,6 +49,9 @@ def _once_ahead(client: winnow.Client, deletion: Deletion, folder: Any, ids: set
                 order = [id_of_item(items[it]) for it in then.objectIds() if it in items]
             except POSKeyError:  # The folder's past, or the window, ends here.
                 break
+        ahead -= left.intersection(order)
         ahead |= left.intersection(itertools.takewhile(lambda it: it != deletion.item, order))
-        left -= set(order)
+        # If it is missing only because of an earlier deletion, an older order has both.
+        if deletion.item in order or not client.get(deletion.item, at=winnow.Snapshot(tid)).data:
+            left -= set(order)
     return ahead
