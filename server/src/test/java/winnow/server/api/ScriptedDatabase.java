@@ -524,7 +524,12 @@ public final class ScriptedDatabase implements Database, Loop, AutoCloseable {
 
   @Override
   public ActivityCalls.Found activity(ActivityCalls.Search search) {
-    return new ActivityCalls.Found(logged(search.filter()::matches), 0, tid);
+    var found = logged(it -> it.tid() < search.before() && search.filter().matches(it));
+    if (found.size() <= search.limit()) {
+      return new ActivityCalls.Found(found, 0, tid);
+    }
+    var first = found.subList(0, search.limit());
+    return new ActivityCalls.Found(first, first.getLast().activity().tid(), tid);
   }
 
   @Override

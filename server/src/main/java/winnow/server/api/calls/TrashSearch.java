@@ -7,10 +7,12 @@ import winnow.gateway.Database;
 import winnow.model.IdSet;
 import winnow.model.message.ActivityCalls;
 import winnow.model.message.ActivityCalls.Kind;
+import winnow.model.message.ExplainCalls.Cursor;
 import winnow.model.message.ExplainCalls.Explanation;
 import winnow.model.message.ExplainCalls.Fate;
 import winnow.model.message.ExplainCalls.Pending;
 import winnow.model.message.ExplainCalls.Selection;
+import winnow.model.message.ExplainCalls.Subtree;
 import winnow.v1.PreviewReply;
 import winnow.v1.PreviewRequest;
 
@@ -55,7 +57,9 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
       isWhole = collect(database, drops, selection.since(), Long.MAX_VALUE, commits);
       // The others may have created objects without a link, which have no former parent.
       if (isWhole && filter.parents().length == 0) {
-        isWhole = collect(database, filter, selection.since(), Long.MAX_VALUE, commits);
+        isWhole =
+            collect(database, filter, selection.since(), Long.MAX_VALUE, commits)
+                || takeFromTheTrash(database, selection, commits);
       }
     }
     // No commit has this TID, and with none at all the whole trash would be listed.
@@ -63,6 +67,20 @@ record TrashSearch(ActivityCalls.Filter filter, OptionalLong orphan) {
     Pending pending = database.preview(selection.narrowedTo(commits));
     isWhole &= orphan.isPresent() || areLogged(database, pending.oldest());
     return Previews.reply(database, isWhole ? pending : pending.incomplete());
+  }
+
+  /** Replaces the commits with those of the trash that match, if one page has all of that. */
+  private boolean takeFromTheTrash(Database database, Selection selection, IdSet commits) {
+    Pending all = database.preview(Selection.firstPage(selection.since(), selection.candidates()));
+    if (!all.complete() || !all.next().equals(Cursor.END)) {
+      return false;
+    }
+    commits.removeAll(commits.copy());
+    database.activity(IdSet.of(all.subtrees().stream().mapToLong(Subtree::mark).toArray())).stream()
+        .map(ActivityCalls.Noted::activity)
+        .filter(filter::matches)
+        .forEach(it -> commits.add(it.tid()));
+    return true;
   }
 
   /** The log lacks what came before the upgrade was finalized, a standby's promotion or a build. */

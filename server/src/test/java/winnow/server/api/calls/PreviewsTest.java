@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import winnow.model.IdSet;
@@ -73,6 +74,27 @@ class PreviewsTest {
 
     assertThat(search(PreviewRequest.newBuilder().setAuthor("ann")).getTotalObjects())
         .isEqualTo(10);
+  }
+
+  @Test
+  void aSearchByABusyNameIsCompleteIfTheTrashFitsAPage() {
+    database.subtrees =
+        LongStream.of(501, 502)
+            .mapToObj(tid -> new Detachment(Cause.NEVER_LINKED, tid - 430, 0, tid))
+            .map(how -> new Subtree(how, 10, 1, how.commit(), true, how.commit(), 1, true, 0))
+            .toList();
+    database.log =
+        LongStream.iterate(11_000, tid -> tid > 500, tid -> tid - 1)
+            .mapToObj(
+                tid -> new Activity(tid, tid == 502 ? "bob" : "ann", "", 1, 0, 0, new long[0]))
+            .toList();
+
+    PreviewReply reply = search(PreviewRequest.newBuilder().setAuthor("ann"));
+    assertThat(reply.getComplete()).isTrue();
+    assertThat(reply.getSubtreesList()).extracting(it -> it.getMark()).containsExactly(501L);
+
+    database.nextPage = new Cursor(10, 501);
+    assertThat(search(PreviewRequest.newBuilder().setAuthor("ann")).getComplete()).isFalse();
   }
 
   @Test
