@@ -109,6 +109,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A busy folder refused every relink](busy-folder-refused-rescues.md)
 - [A busy hub refused every undo of links](busy-hub-refused-an-undo.md)
 - [Commands and the page gave advice that failed](commands-gave-advice-that-failed.md)
+- [A complete undo of a Plone deletion said STILL DETACHED](complete-undo-was-called-detached.md)
 - [A relink was stored, and answered with a conflict](election-ran-a-relink-twice.md)
 - [`explain` blamed a move into a detached folder, and called a build a commit](explain-blamed-a-move-or-a-build.md)
 - [`explain` called a dangling id reachable](explain-calls-a-dangling-id-reachable.md)
@@ -313,6 +314,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Building the index stopped the stores](index-build-stopped-the-stores.md)
 - [An index whose collectors were all lost was never built again](lost-index-was-never-placed.md)
 - [An audit's marks, an import's last check and the queue of dead rows had no bound](marks-and-queues-had-no-bound.md)
+- [The mend of supports never ended beside a queue](mend-never-ended-beside-a-queue.md)
 - [A mix of collectors stopped reclaiming, and the status did not say why](mixed-collectors-stopped-unnamed.md)
 - [The audit of a new index gathered every id on one collector](new-index-listed-every-id.md)
 - [Under a steady load the lag grew, though the orphans went](old-orphans-dated-new-sets.md)
@@ -350,6 +352,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An empty store that was being filled showed an erasure lag](empty-store-showed-an-erasure-lag.md)
 - [Holes that a copying tool had filled never came back](filled-holes-stayed-filled.md)
 - [Finalizing an upgrade stopped a gateway or relay whose disk was full](finalizing-stopped-a-full-gateway.md)
+- [A refused rewrite of live objects stopped all reclaiming on a full disk](full-disk-kept-all-for-a-rewrite.md)
 - [On full disks, purging scattered objects stopped every store](full-disk-purge-rewrites-pages.md)
 - [A full disk refused an application's link, and the orphan went](full-disk-refused-a-link.md)
 - [A full disk refuses a deletion that also saves a page](full-disk-refuses-a-deletion-that-writes.md)
@@ -506,6 +509,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A pipe that reached its two minutes ended with `INTERNAL`](idle-pipe-ends-as-internal.md)
 - [Java took its own slow upload for the gateway's silence](java-took-its-upload-for-silence.md)
 - [A JSON read of long ids was refused far below the limit](json-read-of-long-ids-was-too-large.md)
+- [The reclaim lag was two seconds too low after restarts of the ledger](lag-was-low-after-ledger-restarts.md)
 - [A dated transaction in parts was forgotten after seconds](lapsed-parts-were-called-forgotten.md)
 - [One large commit with many subscribers stalled every gateway](large-commit-stalled-the-feed.md)
 - [Small requests with large replies stopped the gateways](large-replies-stopped-the-gateways.md)
@@ -516,9 +520,11 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A long poll failed with its gateway, and never tried another](long-poll-never-failed-over.md)
 - [A part that came after the prepare was acknowledged, and never stored](new-part-after-the-prepare.md)
 - [One read at an old snapshot stopped every store](old-snapshot-read-stopped-the-stores.md)
+- [A folder that lost a page does not overtake the judge](overtaking-skips-a-folder-that-lost-a-page.md)
 - [A transaction that took over five minutes to send never committed](parts-expired-while-they-arrived.md)
 - [Parts that could be staged but never prepared](parts-staged-past-the-limit.md)
 - [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
+- [A disk that was full for 295 ms delayed all reclaiming by 20 minutes](refusal-of-unknown-size-outlasted-the-full-disk.md)
 - [A commit that was refused for good could be stored later](refused-commit-stored-later.md)
 - [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
 - [A vote that a full disk refused kept its locks](refused-vote-kept-locks-on-a-full-disk.md)
@@ -527,6 +533,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Waiting replies were bounded only for each connection](replies-were-bounded-only-by-connection.md)
 - [A `requestId`'s limit counts UTF-16 units](request-id-counts-utf-16-units.md)
 - [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
+- [An item that was restored twice could get a wrong place in its folder](restored-twice-took-a-wrong-place.md)
+- [`preview --by` was always INCOMPLETE for a busy token](search-by-a-busy-token-was-incomplete.md)
 - [With one gateway frozen, half of all `preview`, `grace` and `audit` commands hung](slow-call-waits-on-a-frozen-gateway.md)
 - [One frozen gateway ended the lease of a large vote](slow-renewal-ended-votes.md)
 - [A commit that took over 20 s to validate was never made](slow-validation-never-commits.md)
@@ -543,6 +551,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
 - [Transactions in parts waited for each other until their leases ended](transactions-in-parts-deadlocked.md)
 - [An undated request committed after its abort or refusal](undated-copy-committed-after-its-abort.md)
+- [An upgrade of `serve` undid a shorter window](upgrade-of-serve-undid-a-shorter-window.md)
 - [A full disk let a running upload be reclaimed](upload-reclaimed-on-a-full-disk.md)
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
 - [An undated write of a reclaimed object is forgotten (open)](write-of-a-reclaimed-object-was-forgotten.md)
@@ -571,6 +580,8 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An ordinary pack forced a new migration](pack-ended-the-migration.md)
 - [After a takeover, a refused read was taken for "no such version"](refused-read-was-taken-for-no-version.md)
 - [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
+- [`winnow-zodb restore --oid` brought back an old version, or a folder's front page](restore-by-oid-took-a-namesake.md)
+- [On a migrated site, `winnow-zodb restore` lost comments and history](restore-took-the-keeper-for-a-user.md)
 - [`winnow-zodb restore` turned back a live object, and hid Plone's comments](restore-turned-back-a-live-object.md)
 - [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
 - [A second `--finish` vouched for a blob that the first had left out](second-finish-compared-nothing.md)
