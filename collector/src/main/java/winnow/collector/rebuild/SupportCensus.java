@@ -42,8 +42,8 @@ final class SupportCensus {
   private boolean isDone;
   private int floods;
 
-  /** The row at which it waits, or {@link Hints#ABSENT}. */
-  private long awaited = Hints.ABSENT;
+  /** Whether it waits at a row. */
+  private boolean isWaiting;
 
   SupportCensus(Replica replica, Index index) {
     this.replica = replica;
@@ -63,9 +63,12 @@ final class SupportCensus {
         && index.marks().of(row).isNone();
   }
 
-  /** Whether it knows of a row that lacks its support now. */
+  /**
+   * Whether a row lacked its support when it last looked. That row may have one by now, as the head
+   * of a queue soon has, but that says nothing of the rows behind it.
+   */
   boolean isLacking() {
-    return !isDone && lacks(index.row(awaited));
+    return !isDone && isWaiting;
   }
 
   /** The copy was a walker of a flood that has ended. */
@@ -120,9 +123,9 @@ final class SupportCensus {
   }
 
   private void await(long id) {
-    awaited = id;
+    isWaiting = true;
     var request = new HintCalls.WantSupports(Judge.partition(replica.partitions()));
-    for (long waitedMs = 0; isLacking(); waitedMs += CHECK_MS) {
+    for (long waitedMs = 0; !isDone && lacks(index.row(id)); waitedMs += CHECK_MS) {
       if (waitedMs % ASK_MS == 0) {
         replica
             .network()
@@ -131,6 +134,7 @@ final class SupportCensus {
       }
       replica.loop().sleep(CHECK_MS);
     }
+    isWaiting = false;
   }
 
   private boolean lacks(@Nullable Row row) {

@@ -212,6 +212,21 @@ final class ToldMutants {
               "given a support"),
           new Told(
               new Mutant(
+                  "mend_asked_by_a_row_that_goes",
+                  swap(
+                      "collector/rebuild/SupportCensus",
+                      "private boolean isWaiting;",
+                      "private boolean isWaiting; private long awaited = Hints.ABSENT;"),
+                  swap("collector/rebuild/SupportCensus", "isWaiting = true;", "awaited = id;"),
+                  swap(
+                      "collector/rebuild/SupportCensus",
+                      "!isDone && isWaiting",
+                      "!isDone && lacks(index.row(awaited))")),
+              SUPPORTS,
+              "aFloodBeginsThoughTheRowThatAskedForItIsGone",
+              "a flood has begun"),
+          new Told(
+              new Mutant(
                   "supports_mended",
                   swap("collector/rebuild/SupportCensus", "index.marks().builtAt() == 0", "true")),
               SUPPORTS,

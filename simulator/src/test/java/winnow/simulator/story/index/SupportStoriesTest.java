@@ -6,6 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,6 +130,34 @@ class SupportStoriesTest {
     assertEveryCopyHasItsSupports();
   }
 
+  /** The ids ascend, so each copy waits at the head of the queue. */
+  @Test
+  void aFloodBeginsThoughTheRowThatAskedForItIsGone() {
+    long first = story.newId();
+    long[] jobs = LongStream.range(first, first + 100).toArray();
+    story.commit(
+        draft -> {
+          draft.create(jobs).link(ROOT, first);
+          LongStream.of(jobs).skip(1).forEach(id -> draft.link(id - 1, id).link(id, id - 1));
+        });
+    story.runUntilFloorPasses(story.oracle.lastCommit());
+    buildWhatIsThereWithoutAFlood();
+    story.world.wires().refuse(is("WantSupports"));
+    story.world.runFor(20_000);
+    story.world.wires().heal();
+    var hasBegun = new AtomicBoolean();
+    story.world.wires().watch(it -> hasBegun.compareAndSet(false, is("Enlist").test(it)));
+    story.world.wires().delay(it -> is("GetLack").test(it) ? 200 : 0);
+
+    // The first two jobs go after the copies have looked, and before they are asked.
+    runUntilSent(is("GetLack"));
+    story.commit(
+        draft -> draft.unlink(ROOT, first).link(ROOT, first + 2).unlink(first + 2, first + 1));
+    story.world.runFor(400);
+
+    assertThat(hasBegun).as("a flood has begun").isTrue();
+  }
+
   @Test
   @ExpectedToFail(value = "journal/mending-supports.md", withExceptions = AssertionError.class)
   void theFarEndOfALongChainGetsThemToo() {
@@ -199,6 +228,10 @@ class SupportStoriesTest {
 
   private void buildWithoutAFlood() {
     plant();
+    buildWhatIsThereWithoutAFlood();
+  }
+
+  private void buildWhatIsThereWithoutAFlood() {
     story.world.wires().refuse(is("Enlist"));
     story.order(new Order.Rebuild());
     story.runUntil(LedgerRecord.Rebuilt.class::isInstance);
