@@ -10,6 +10,6 @@
 
 **Options that lost.** Passing over the bad file may skip a sweep in a copy. The file's key in the standby's place would show that the backup was not moved, but only from cluster version 7 on.
 
-**Cost.** Only after such a flaw, a start reads all the standby's reclaimed ids. The file in which the standby stands is still read from its first part, as in 0.5.0, so a bad part there stops it even if it was applied.
+**Cost.** Only after such a flaw, a start reads all the standby's reclaimed ids. The file in which the standby stands is still read from its first part, as in 0.5.0, so a bad part there stops it even if it was applied. That is open, and `itNeedsNoPartOfItsOwnFileThatItHasApplied` is expected to fail.
 
 **Tests.** `BackupReplayTest.itNeedsNoEarlierFileThatItHasApplied`. `inACopyItDoesNotPassABadFileWithASweepThatItLacks` guards the other side, and passed before too.

@@ -386,6 +386,24 @@ class BackupReplayTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/standby-stopped-at-a-file-it-had-applied.md",
+      withExceptions = BadFile.class)
+  void itNeedsNoPartOfItsOwnFileThatItHasApplied() throws IOException {
+    load(OptionalLong.empty());
+    commit(3, 10);
+    logStep();
+    follow();
+    Files.delete(path.resolve(last().logFile(0) + "/000000"));
+    commit(3, 10);
+    logStepOfANewRun();
+
+    follow();
+
+    assertThat(progress.place().through()).isEqualTo(commits.lastKey());
+  }
+
+  @Test
   void inACopyItDoesNotPassABadFileWithASweepThatItLacks(@TempDir Path copy) throws IOException {
     load(OptionalLong.empty());
     commit(400, 1);
