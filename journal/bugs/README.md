@@ -159,6 +159,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Undos and relinks queued until their windows had ended](rescues-queued-past-their-windows.md)
 - [Rescues reported success, and the objects were then reclaimed](rescues-reported-a-false-success.md)
 - [A resumed rotation took two steps](resumed-rotation-took-two-steps.md)
+- [`preview --by` was always INCOMPLETE for a busy token](search-by-a-busy-token-was-incomplete.md)
 - [A dropped reference to itself refused an undo](self-reference-refused-an-undo.md)
 - [The status page showed things that were false or stale](status-page-showed-stale-things.md)
 - [The preview hid the row that held nearly all the bytes](trash-hid-its-largest-row.md)
@@ -214,6 +215,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a rebuild, a preview's row claimed one top where it had several](old-garbage-claimed-one-top.md)
 - [Rows of a set that had overtaken the judge went too early](overtaken-rows-went-before-the-judge.md)
 - [Every resting overtaker held the rows of its last stretch](overtakers-held-their-rows.md)
+- [A folder that lost a page does not overtake the judge](overtaking-skips-a-folder-that-lost-a-page.md)
 - [An upgrade under a pause forgot a pending approval, and a partial re-link then let the rest go](pause-hid-a-question.md)
 - [A pause kept the versions of moves that were judged late](pause-kept-what-a-late-judge-cleared.md)
 - [A large detach was not listed if a folder below its top had parent pointers](probe-took-undecided-for-small.md)
@@ -264,6 +266,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The lags left out time in which the ledger had no leader](lag-leaves-out-time-with-no-leader.md)
 - [The reclaim lag missed the releases that were not in memory](lag-missed-batches-not-in-memory.md)
 - [The reclaim lag grew although nothing was left](lag-outlived-its-settled-list.md)
+- [The reclaim lag was two seconds too low after restarts of the ledger](lag-was-low-after-ledger-restarts.md)
 - [Lags fell when a node restarted](lags-low-after-a-restart.md)
 - [A new leader understated the purge and erasure lags](lags-low-after-election.md)
 - [A late judge was called "suspended"](late-judge-was-called-suspended.md)
@@ -285,6 +288,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [With 30,000 questions, a status stopped all commits](status-stopped-commits.md)
 - [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
 - [The lag of a store's undated files began again with each leader](undated-files-began-again-with-each-leader.md)
+- [An upgrade of `serve` undid a shorter window](upgrade-of-serve-undid-a-shorter-window.md)
 - [A window could end in an outage that was not yet noticed](window-ends-in-an-unnoticed-outage.md)
 - [A window that only doubt kept open showed no delay](window-in-doubt-showed-no-delay.md)
 - [The window ran out while no gateway could reach a store](window-ran-in-an-outage.md)
@@ -367,6 +371,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A store's plans for large sets had no bound on memory](plans-had-no-bound.md)
 - [The purge after a plan allowed itself all ten minutes](purge-allowed-itself-ten-minutes.md)
 - [A question kept the old bodies of objects that had been reclaimed](reclaimed-objects-kept-their-versions.md)
+- [A disk that was full for 295 ms delayed all reclaiming by 20 minutes](refusal-of-unknown-size-outlasted-the-full-disk.md)
 - [A refused rename left freed files in the trash](refused-rename-left-files-in-the-trash.md)
 - [Stores that restarted swamped the leader](restarted-stores-swamped-the-leader.md)
 - [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
@@ -509,7 +514,6 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A pipe that reached its two minutes ended with `INTERNAL`](idle-pipe-ends-as-internal.md)
 - [Java took its own slow upload for the gateway's silence](java-took-its-upload-for-silence.md)
 - [A JSON read of long ids was refused far below the limit](json-read-of-long-ids-was-too-large.md)
-- [The reclaim lag was two seconds too low after restarts of the ledger](lag-was-low-after-ledger-restarts.md)
 - [A dated transaction in parts was forgotten after seconds](lapsed-parts-were-called-forgotten.md)
 - [One large commit with many subscribers stalled every gateway](large-commit-stalled-the-feed.md)
 - [Small requests with large replies stopped the gateways](large-replies-stopped-the-gateways.md)
@@ -520,11 +524,9 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A long poll failed with its gateway, and never tried another](long-poll-never-failed-over.md)
 - [A part that came after the prepare was acknowledged, and never stored](new-part-after-the-prepare.md)
 - [One read at an old snapshot stopped every store](old-snapshot-read-stopped-the-stores.md)
-- [A folder that lost a page does not overtake the judge](overtaking-skips-a-folder-that-lost-a-page.md)
 - [A transaction that took over five minutes to send never committed](parts-expired-while-they-arrived.md)
 - [Parts that could be staged but never prepared](parts-staged-past-the-limit.md)
 - [A running ZODB site did not follow its `trust` file](python-kept-the-old-authority.md)
-- [A disk that was full for 295 ms delayed all reclaiming by 20 minutes](refusal-of-unknown-size-outlasted-the-full-disk.md)
 - [A commit that was refused for good could be stored later](refused-commit-stored-later.md)
 - [A refused prepare kept its locks, and a repeated refusal named no object](refused-prepare-kept-its-locks.md)
 - [A vote that a full disk refused kept its locks](refused-vote-kept-locks-on-a-full-disk.md)
@@ -533,8 +535,6 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Waiting replies were bounded only for each connection](replies-were-bounded-only-by-connection.md)
 - [A `requestId`'s limit counts UTF-16 units](request-id-counts-utf-16-units.md)
 - [A request id gave an application an operator’s rights](request-id-made-an-operator.md)
-- [An item that was restored twice could get a wrong place in its folder](restored-twice-took-a-wrong-place.md)
-- [`preview --by` was always INCOMPLETE for a busy token](search-by-a-busy-token-was-incomplete.md)
 - [With one gateway frozen, half of all `preview`, `grace` and `audit` commands hung](slow-call-waits-on-a-frozen-gateway.md)
 - [One frozen gateway ended the lease of a large vote](slow-renewal-ended-votes.md)
 - [A commit that took over 20 s to validate was never made](slow-validation-never-commits.md)
@@ -551,7 +551,6 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`transact` failed because an object that it only read had gone](transact-failed-on-what-it-only-read.md)
 - [Transactions in parts waited for each other until their leases ended](transactions-in-parts-deadlocked.md)
 - [An undated request committed after its abort or refusal](undated-copy-committed-after-its-abort.md)
-- [An upgrade of `serve` undid a shorter window](upgrade-of-serve-undid-a-shorter-window.md)
 - [A full disk let a running upload be reclaimed](upload-reclaimed-on-a-full-disk.md)
 - [A legal wide commit was never made, and blocked every store](wide-commit-blocked-the-stores.md)
 - [An undated write of a reclaimed object is forgotten (open)](write-of-a-reclaimed-object-was-forgotten.md)
@@ -583,6 +582,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [`winnow-zodb restore --oid` brought back an old version, or a folder's front page](restore-by-oid-took-a-namesake.md)
 - [On a migrated site, `winnow-zodb restore` lost comments and history](restore-took-the-keeper-for-a-user.md)
 - [`winnow-zodb restore` turned back a live object, and hid Plone's comments](restore-turned-back-a-live-object.md)
+- [An item that was restored twice could get a wrong place in its folder](restored-twice-took-a-wrong-place.md)
 - [The runbook led to an undo of the migration](runbook-undid-the-migration.md)
 - [A second `--finish` vouched for a blob that the first had left out](second-finish-compared-nothing.md)
 - [The short cut-over missed objects that had gone back to older states](short-cut-over-missed-older-states.md)
