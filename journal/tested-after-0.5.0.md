@@ -19,6 +19,8 @@ One also found that [a once-lone member could make sound stores delete](bugs/onc
 
 New seeds found that the first fix of [builds' patience](bugs/build-gave-up-by-the-clock.md) left a build hanging in about one seed in 700. The 750 seeds that had been run on it were clean.
 
+An independent reviewer (a model) read every test that had been changed. It found six that had become weaker, and four of those were made as strict again. What is left: no test gives `RescueCheck` an undecided explanation, and the oracle owes staged parts their lease only until five minutes after the first. No test rebuilds while collectors run two releases.
+
 ## Leads that nobody has followed
 
 **Ledger.**

@@ -66,27 +66,31 @@ class LedgerMembersTest {
       untilDone("token", "reinstate");
       assertThat(run("token", "list").out()).contains("1 are valid");
 
-      // As after an interrupted command, the ledger has made the change and the folder has not.
-      untilRemoved(client, founder);
       untilDone("ledger", "remove", founder);
       assertThat(cluster.file().ledgers()).hasSize(2);
       untilDone("forget-node", "ledger-1");
       addChild(client);
 
       assertThat(client.status().getLedgersList()).hasSize(2).doesNotContain(founder);
+
+      // As after an interrupted command, the ledger has made the change and the folder has not.
+      String second = cluster.file().ledgers().getFirst().toString();
+      untilRemoved(client, second);
+      untilDone("ledger", "remove", second);
+      assertThat(cluster.file().ledgers()).hasSize(1);
       assertThat(client.read(0).getRefsList()).isEqualTo(children);
     }
   }
 
   private static void untilRemoved(WinnowClient client, String member) {
     Time.await(
-        Duration.ofMinutes(2),
+        Time.PROMISE,
         () -> member + " is still a member",
         () -> {
-          if (!client.status().getLedgersList().contains(member)) {
-            return true;
-          }
           try {
+            if (!client.status().getLedgersList().contains(member)) {
+              return true;
+            }
             client.operator().removeLedgerMember(member);
           } catch (WinnowException e) {
             // A member may still be catching up.

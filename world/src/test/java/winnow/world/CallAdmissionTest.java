@@ -138,9 +138,17 @@ class CallAdmissionTest {
 
   @Test
   void aFloodOfOneTypeDoesNotStarveAnother() {
-    send(1_000, new Query(), PATIENT_MS);
+    List<Promise<Done>> flood = send(1_000, new Query(), PATIENT_MS);
     world.runFor(10 * WORK_MS);
 
+    assertThat(flood.stream().filter(call -> !call.isDone()).count()).isBetween(400L, 530L);
+    assertThatThrownBy(
+            flood.stream()
+                    .filter(call -> call.isDone() && !call.succeeded())
+                    .findAny()
+                    .orElseThrow()
+                ::await)
+        .hasMessageContaining("too many such calls wait");
     assertThat(awaitDone(send(1, new OtherQuery(), 4 * WORK_MS))).allMatch(Promise::succeeded);
     assertThat(awaitDone(send(1, new Read(HEAP), 4 * WORK_MS))).allMatch(Promise::succeeded);
   }

@@ -155,8 +155,8 @@ public final class RescueOutcomes {
     if (entry.record() instanceof Notice.Tick tick) {
       clockMs = tick.clockMs();
       refusals.windowEndsAt(tick.oldestSnapshot());
-    } else if (entry.record() instanceof LedgerRecord.Rebuilt) {
-      refusals.indexBuiltAt(entry.tid());
+    } else if (entry.record() instanceof LedgerRecord.Rebuilt built) {
+      refusals.indexBuiltFrom(built.base());
     } else if (entry.record() instanceof LedgerRecord.Epoch) {
       recoveredAt = entry.tid();
     } else if (entry.record() instanceof LedgerRecord.Aborted aborted) {

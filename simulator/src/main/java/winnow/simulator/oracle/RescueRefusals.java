@@ -16,7 +16,7 @@ final class RescueRefusals {
   private final Graph graph;
   private final LaterWork later;
   private long oldestSnapshot;
-  private long indexBuiltAt;
+  private long lastBase;
 
   RescueRefusals(Graph graph) {
     this.graph = graph;
@@ -27,8 +27,8 @@ final class RescueRefusals {
     oldestSnapshot = tid;
   }
 
-  void indexBuiltAt(long tid) {
-    indexBuiltAt = tid;
+  void indexBuiltFrom(long base) {
+    lastBase = Math.max(lastBase, base);
   }
 
   boolean justify(Api.Undo undo, long since, Refusal refusal) {
@@ -76,7 +76,7 @@ final class RescueRefusals {
       return justifyForRelink(parent, since, refusal);
     }
     if (refusal.getMessage().contains("cannot tell which commits")) {
-      return commit < indexBuiltAt;
+      return commit <= lastBase;
     }
     return refusal.ids().length == 0
         ? graph.orphans().stream().noneMatch(it -> it.orphanedAt == commit)

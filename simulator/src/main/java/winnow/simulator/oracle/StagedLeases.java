@@ -24,7 +24,10 @@ import winnow.model.message.Api;
  * any effect that one has before it is prepared.
  */
 final class StagedLeases {
-  /** {@code sinceMs} is the time of the first part, and {@code newestMs} that of the last. */
+  /**
+   * {@code sinceMs} is the time of the first part. {@code newestMs} is that of the last, plus the
+   * pauses since.
+   */
   private record Lease(long sinceMs, long newestMs, long untilMs, long pausedMs) {}
 
   /** By the first 64 bits of their hash, which is all that the log has of them. */
@@ -79,14 +82,16 @@ final class StagedLeases {
     if (old == null) {
       return false;
     }
-    long pausedMs = old.pausedMs() + (pause ? untilMs - old.untilMs() : 0);
+    long moreMs = pause ? untilMs - old.untilMs() : 0;
+    long pausedMs = old.pausedMs() + moreMs;
+    long newestMs = old.newestMs() + moreMs;
     if (untilMs < old.untilMs()
         || (pause && pausedMs > nowMs - old.sinceMs())
-        || untilMs > old.newestMs() + pausedMs + Api.MAX_LEASE_MS) {
+        || untilMs > newestMs + Api.MAX_LEASE_MS) {
       throw new Violation(
           WRONG_ANSWER, "the lease of the parts of " + id + " is shortened or overdrawn");
     }
-    open.put(id, new Lease(old.sinceMs(), old.newestMs(), untilMs, pausedMs));
+    open.put(id, new Lease(old.sinceMs(), newestMs, untilMs, pausedMs));
     return true;
   }
 

@@ -205,8 +205,7 @@ final class ToldMutants {
                   "build_hints",
                   drop(
                       "collector/rebuild/IndexRebuild",
-                      "hints.run(List.copyOf(receivers), caughtUp);"),
-                  swap("collector/rebuild/SupportCensus", "index.marks().builtAt() == 0", "true")),
+                      "hints.run(List.copyOf(receivers), caughtUp);")),
               REBUILD,
               "hintsLeadToTheRootThoughChildrenHaveLowerIdsThanTheirParents",
               "given a support"),

@@ -358,8 +358,8 @@ class RebuildStoriesTest {
     story.runUntilFloorPasses(story.link(tree[5], leaf));
     story.order(new Order.Rebuild());
     story.runUntil(record -> record instanceof LedgerRecord.Rebuilt);
-    story.settle();
     List<CollectorRecord.Lowered> lines = story.watchVerdictLines();
+    story.settle();
 
     story.commit(
         draft -> {
