@@ -16,6 +16,7 @@ import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.SweepStep;
 import winnow.replica.Replica;
+import winnow.runtime.Promise;
 import winnow.runtime.Unavailable;
 
 /**
@@ -70,15 +71,22 @@ class WitnessTest {
   }
 
   @Test
-  void unlessThatSweepHasOvertakenTheJudge() {
+  void ifThatSweepHasOvertakenTheJudgeTheEvidenceWaitsForIt() {
     scene.edit().unlink(ROOT, a).commit();
     condemn(b, c);
     scene.world.runFor(2 * SmallLedger.GRACE_MS);
 
     long unjudged = scene.ledger.position();
     reclaimTheTop(unjudged);
+    Promise<Evidence> evidence = beginGathering();
+    scene.world.runFor(10_000);
+    assertThat(evidence.isDone()).isFalse();
 
-    assertThat(gather().outsiders()).isEqualTo(IdSet.of(a));
+    scene.edit().link(ROOT).commit();
+    scene.world.runFor(10_000);
+
+    assertThat(evidence.succeeded()).isTrue();
+    assertThat(gather().outsiders()).isEqualTo(NONE);
   }
 
   private void reclaimTheTop(long horizon) {
@@ -161,6 +169,14 @@ class WitnessTest {
   }
 
   private Evidence gather() {
+    return scene.world.call(scene.replica(0).loop(), this::gatherNow);
+  }
+
+  private Promise<Evidence> beginGathering() {
+    return scene.replica(0).loop().fork(this::gatherNow);
+  }
+
+  private Evidence gatherNow() {
     Replica asker = scene.replica(0);
     var gatherer =
         new EvidenceGatherer(
@@ -169,7 +185,7 @@ class WitnessTest {
             close,
             CollectorTuning.STANDARD);
     var view = new Viewpoint(scene.ledger.position(), close.horizon(), false, 0);
-    return scene.world.call(asker.loop(), () -> gatherer.gather(view));
+    return gatherer.gather(view);
   }
 
   private Evidence evidence(

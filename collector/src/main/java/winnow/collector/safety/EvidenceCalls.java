@@ -34,7 +34,7 @@ final class EvidenceCalls {
   @RequestId(value = 0x7be4c0915ad3f268L, cost = Cost.PROMPT)
   record Excuse(int partition, long sweep) implements Request<Request.Done> {}
 
-  /** Asks which of these ids the sweep never condemned, and may not take for reclaimed. */
+  /** Asks which of these ids the sweep never condemned, and no other has reclaimed. */
   @RequestId(value = 0x42266245bddf1bc5L, cost = Cost.PROMPT)
   record FindOutsiders(int partition, long position, long sweep, long horizon, IdSet ids)
       implements Request<Found> {}

@@ -131,13 +131,16 @@ public final class Witness {
             .map(set -> request.ids().without(set.condemned()))
             .orElse(request.ids());
     IdSet gone = reclaimed.among(others);
-    return new Found(others.without(gone.without(overtakers(gone, request.horizon(), index))));
+    if (!overtakers(gone, request.horizon(), index).isEmpty()) {
+      throw new Unavailable("a referrer has overtaken the judge, which must come to it first");
+    }
+    return new Found(others.without(gone));
   }
 
   /**
    * Those of these reclaimed objects that may have gone for an unjudged commit after this TID. What
-   * they refer to may have been reachable until that commit. So it must not go with an earlier one,
-   * whose rows are removed as soon as the judge has passed that.
+   * they refer to may have been reachable until that commit. So a set of an earlier one must wait,
+   * since its rows are removed as soon as the judge has passed that.
    */
   private IdSet overtakers(IdSet gone, long horizon, Index index) {
     long after = Math.max(horizon, index.marks().judged().through());
