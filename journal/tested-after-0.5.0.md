@@ -1,6 +1,6 @@
 # Testing after 0.5.0
 
-Independent testers (models) worked on real processes. Three tried 0.5.0 for under an hour each. Five more each read a group of fixes, and tried to break it for half an hour.
+Independent testers (models) worked on real processes. Three tried 0.5.0 for under an hour each. Six more each read a group of fixes, and tried to break it for half an hour.
 
 ## On 0.5.0
 
@@ -14,8 +14,8 @@ The recorder is now kept in [`tools/record-check`](../tools/record-check/README.
 
 ## On the fixes
 
-Every one of the five found bugs that the fixes had caused, though each fix had passed its script and its new tests. Most were of one kind: a rule against a rare disaster also refused, or waited for, something ordinary. Each bug's file has its own.
-One also found that [a once-lone member could make sound stores delete](bugs/once-lone-member-undid-commits.md), which 0.5.0 does too. The fixes for these finds have had no tester of their own.
+Every one of the six found bugs that the fixes had caused, though each fix had passed its script and its new tests. Most were of one kind: a rule against a rare disaster also refused, or waited for, something ordinary. Each bug's file has its own.
+One also found that [a once-lone member could make sound stores delete](bugs/once-lone-member-undid-commits.md), which 0.5.0 does too. Of the fixes for these finds, only those of the ledger and of admitted calls have had a tester.
 
 New seeds found that the first fix of [builds' patience](bugs/build-gave-up-by-the-clock.md) left a build hanging in about one seed in 700. The 750 seeds that had been run on it were clean.
 
@@ -26,16 +26,20 @@ An independent reviewer (a model) read every test that had been changed. It foun
 **Ledger.**
 - Can a once-lone machine make *restarted* newer stores delete? `Siblings.areEnough` compares bare TIDs.
 - `token import` leaves the old token valid if its name was reused, though it exits 1. Reusing a name makes the ledger forget the revoked hash.
+- `Membership.isStray` may reject the true ledger, if a lone member was moved twice and a restarted node first hears the middle disk. A caller's objection may outlast a forced recovery.
 - A leftover `raft.restored` could pause a much later start.
 - A busy leader resists its removal. A full disk on a ledger node that is no member may refuse commits.
 
 **Transactions and calls.**
 - One client that stages several transactions in turn, with over 8,192 parts in all, can block itself. Waiting for the graphs' room counts toward the five minutes.
 - A transaction that gives way stops keeping the orphans that its parts link.
+- No client has seen the refusal at 512 waiting calls on real processes.
 - With 19 kinds of call flooded at once, a small commit took 27 s. Allowances are for each kind, and add up.
 - A collector of 256 MiB once ran out of heap on a wide commit behind a large detach, before the judge's memory was bounded. That shape was not run again.
 
 **Stores and collectors.**
+- A live object that 0.5.0 left with a purged support may hide its subtree from every mend.
+- An id that moves to a later refusal takes that one's smaller need of room, and staged parts are not counted in it. After `keep`, the status speaks of a full disk though none is.
 - The earlier rows of a catching up claim no room on the disk.
 - `DiskRoom.admitPart` asks every store, also those that the part does not touch.
 - A store's start looks up every region before it erases, and with 16 open segments nearly every read of a large partition opens a file.

@@ -61,5 +61,14 @@ An independent tester (a model) then tried that fix, and found three more faults
 
 `OldLedgerStoriesTest` has a story for each.
 
-**Still open**, between the proof and the fix. A node that the old disk does not know objects only once it has called, which can take a few seconds.
+## Still open
+
+A gap lies between the proof and the fix. A node that the old disk does not know objects only once it has called, which can take a few seconds.
 A newer node that has restarted and reaches no member has no topology. If it is a store, it counts only toward the half, as `norWhileOnlyARestartedStoreIsAheadOfIt` shows. Refusing while any store is ahead would close that only if the store has the old `ledgers` too, since with the new list it refuses every call of the stray leader. Stores would have to keep the list on their disks.
+
+An independent tester (a model) tried the last fixes on processes. It could no longer make sound stores delete, and found two more faults, twice each. Neither has a test yet.
+
+| how it showed | cause, by reading | what a fix needs |
+| --- | --- | --- |
+| A lone member was moved to another machine, and the first came back from a snapshot. With newer nodes calling it, it gave an old body and took a commit. 0.5.0 does too | A caller objects only if it states more than one member, and these state one | The envelope must name the members, and not only count them |
+| One of three founders was replaced, and all three were then restored. Running nodes never took their topology, so every call was `UNAVAILABLE` until they restarted. 0.5.0 passes | `Membership.isStray` takes founders for a lone member, since their list is empty however many they are | The topology must say how many founded it. Counting its ledger nodes would let in a lone member whose snapshot knows a node that was about to be added, and this guard keeps stores from deleting |
