@@ -6,6 +6,7 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.Order;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
@@ -72,6 +73,30 @@ class OvertakenRowsStoriesTest extends SweepLimitStories {
     story.settle();
 
     assertThat(story.present(picture, licence)).isEmpty();
+  }
+
+  /** The page went for an earlier commit, and its row still points back to the folder. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/folder-that-lost-a-page-did-not-overtake.md",
+      withExceptions = AssertionError.class)
+  void aFolderThatHasLostAPageOvertakesTheJudgeToo() {
+    long archive = folders(1, LARGE)[0];
+    long[] folder = story.treeWithParentPointers(4, 3);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.world.wires().delay(this::delayMs);
+    long large = story.unlink(ROOT, archive);
+
+    story.unlink(folder[0], folder[1]);
+    story.world.runFor(3 * Story.GRACE_MS);
+    assertThat(story.present(folder[1])).isEmpty();
+    story.unlink(ROOT, folder[0]);
+    story.world.runFor(3 * Story.GRACE_MS);
+
+    assertThat(judged()).as("the last judged commit").isLessThan(large);
+    assertThat(story.present(folder)).as("those that wait for the judge").isEmpty();
+    story.world.wires().heal();
+    story.settle();
   }
 
   /** Its entries point back to it, and hide any referrer with a higher id from a brief climb. */
