@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -263,7 +265,6 @@ class MemberChangeTest {
     LedgerMembers from = listed.isChanged() ? listed : LedgerMembers.founding(members.addresses);
     String address = members.addresses.get(leaving);
     var staying = from.seats().stream().filter(it -> !it.address().equals(address)).toList();
-    List<OpenLog> asked = new ArrayList<>();
     members.await(
         "the beginning of the change",
         () -> {
@@ -274,17 +275,23 @@ class MemberChangeTest {
                     if (leader == leaving) {
                       members.node(leader).consensus.log().handOver();
                     } else {
-                      asked.add(members.node(leader).consensus.log());
                       var _ =
-                          asked
-                              .getLast()
+                          members
+                              .node(leader)
+                              .consensus
+                              .log()
                               .appends()
                               .reconfigure(
                                   from, new LedgerMembers(from.version() + 1, staying, List.of()));
                     }
                   });
-          return asked.stream()
-              .anyMatch(log -> log.members().isChanging() && log.durable().equals(log.last()));
+          // Whichever of them wins the next election must have the change.
+          return IntStream.range(0, members.addresses.size())
+              .filter(it -> it != leaving)
+              .mapToObj(members::node)
+              .filter(Objects::nonNull)
+              .map(node -> node.consensus.log())
+              .allMatch(log -> log.members().isChanging() && log.durable().equals(log.last()));
         });
   }
 
