@@ -33,6 +33,7 @@ import winnow.backup.Salvage;
 import winnow.client.WinnowClient;
 import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
+import winnow.testkit.Time;
 import winnow.v1.AuditReply;
 import winnow.v1.ReadRequest;
 import winnow.v1.ReferrersRequest;
@@ -121,8 +122,11 @@ class FormatsTest {
       client.operator().releaseHold(Fixture.HOLD);
       pauses.forEach(pause -> client.operator().resume(pause.getId()));
       questions.forEach(client.operator()::approveSweep);
-      SharedCluster.await(
-          "the orphan goes", () -> client.read(ORPHAN).getState() == State.RECLAIMED);
+      // Newer fixtures have called keep for it, which lasts 10 minutes on a small disk.
+      Time.await(
+          Time.PROMISE.multipliedBy(2),
+          () -> "the orphan is still there",
+          () -> client.read(ORPHAN).getState() == State.RECLAIMED);
     } finally {
       local.down();
     }
