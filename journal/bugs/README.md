@@ -202,6 +202,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A deposed leader told collectors the old sweep limit](deposed-leader-told-the-limit.md)
 - [An earlier commit's orphan hid a detach from the sweep limit](earlier-orphan-hid-a-large-detach.md)
 - [A large set was refused inside its window, for the size of a store's heap](early-set-had-no-room.md)
+- [A folder that has lost a page does not overtake the judge (open)](folder-that-lost-a-page-did-not-overtake.md)
 - [A detach was taken for an edit, once the path above it was forgotten](forgotten-path-hid-a-detach.md)
 - [The judge fetched a whole backlog at once, and scanned a wide commit into memory](judge-fetched-a-backlog-at-once.md)
 - [The judge takes three ordinary shapes one object or one commit at a time](judge-goes-one-at-a-time.md)
@@ -215,7 +216,6 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a rebuild, a preview's row claimed one top where it had several](old-garbage-claimed-one-top.md)
 - [Rows of a set that had overtaken the judge went too early](overtaken-rows-went-before-the-judge.md)
 - [Every resting overtaker held the rows of its last stretch](overtakers-held-their-rows.md)
-- [A folder that lost a page does not overtake the judge](overtaking-skips-a-folder-that-lost-a-page.md)
 - [An upgrade under a pause forgot a pending approval, and a partial re-link then let the rest go](pause-hid-a-question.md)
 - [A pause kept the versions of moves that were judged late](pause-kept-what-a-late-judge-cleared.md)
 - [A large detach was not listed if a folder below its top had parent pointers](probe-took-undecided-for-small.md)
