@@ -181,7 +181,8 @@ final class Mark {
     Map<Integer, IdSet> shares = ids.byPartition(partitions.size());
     return gather(
         (store, found) -> {
-          for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet());
+          // A copy, since another store is asked for the whole share if this one fails.
+          for (IdSet rest = shares.getOrDefault(store.partition(), new IdSet()).copy();
               !rest.isEmpty(); ) {
             IdSet piece = takePiece(rest, tuning.requestIds());
             found.accept(store.ask(new Calls.GetReferents(store.partition(), run, piece)).ids());

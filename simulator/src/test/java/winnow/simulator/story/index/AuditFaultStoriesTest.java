@@ -5,6 +5,8 @@ import static winnow.simulator.story.Story.ROOT;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import winnow.model.message.AuditCalls;
@@ -38,7 +40,35 @@ class AuditFaultStoriesTest {
     story.order(new Order.Pause("to keep the orphans"));
     story.runUntilFloorPasses(story.unlink(ROOT, orphans[0]));
     story.fleet.dismissOracle();
-    Node node = story.fleet.node(name);
+    restartAt(call, nth, name::equals);
+
+    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
+
+    assertThat(asked).isGreaterThanOrEqualTo(nth);
+    assertThat(markers).containsExactly(findings.tid());
+    assertThat(findings.examples()).isEmpty();
+    assertThat(findings.reachable()).isEqualTo(30_001);
+    assertThat(findings.objects()).isEqualTo(30_101);
+  }
+
+  @Test
+  void whatAnUnjudgedCommitLinkedAgainIsAskedOfTheNextStoreToo() {
+    long[] folder = story.treeWithParentPointers(100, 3);
+    story.order(new Order.Pause("to keep the orphans"));
+    story.runUntilFloorPasses(story.unlink(ROOT, folder[0]));
+    story.world.wires().drop(it -> it.request().getClass().getName().contains("JudgeCalls$"));
+    story.link(ROOT, folder[0]);
+    story.fleet.dismissOracle();
+    restartAt("GetReferents", 1, _ -> true);
+
+    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
+
+    assertThat(asked).isGreaterThan(1);
+    assertThat(markers).containsExactly(findings.tid());
+    assertThat(findings.examples()).isEmpty();
+  }
+
+  private void restartAt(String call, int nth, Predicate<String> isVictim) {
     story
         .world
         .wires()
@@ -48,20 +78,13 @@ class AuditFaultStoriesTest {
                 markers.add(keep.marker());
               }
               if (message.reply() == null
-                  && message.to().equals(name)
+                  && isVictim.test(message.to())
                   && RequestNames.is("Calls$" + call, message.request())
                   && ++asked == nth) {
+                Node node = story.fleet.node(message.to());
                 node.machine().kill();
                 node.start();
               }
             });
-
-    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
-
-    assertThat(asked).isGreaterThanOrEqualTo(nth);
-    assertThat(markers).containsExactly(findings.tid());
-    assertThat(findings.examples()).isEmpty();
-    assertThat(findings.reachable()).isEqualTo(30_001);
-    assertThat(findings.objects()).isEqualTo(30_101);
   }
 }
