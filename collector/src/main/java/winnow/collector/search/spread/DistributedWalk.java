@@ -104,10 +104,13 @@ public final class DistributedWalk {
     losses = new WorkerLosses(context);
     Lens lens = new Lens(context.view().lens().side(), context.view().lens().asOf(), pieces);
     var name = new Plan.Name(context.replica().partition(), along, lens, from.next(0), from.size());
-    // An early sweep would only lose by the lower horizon that older marks call for.
+    // An early sweep would only lose by the lower horizon that older marks call for. Marks that
+    // were made under another sweep limit may include orphans that now await approval.
+    long limitSetAt = context.view().allowance().limitSetAt();
     Optional<Plan> left =
         (mayJump ? workerGroup.find(name) : Optional.<Plan>empty())
-            .filter(old -> !context.isEarly() || old.since() >= context.view().horizon());
+            .filter(old -> !context.isEarly() || old.since() >= context.view().horizon())
+            .filter(old -> old.view().allowance().limitSetAt() == limitSetAt);
     adopted = left.isPresent();
     Plan first =
         left.orElseGet(

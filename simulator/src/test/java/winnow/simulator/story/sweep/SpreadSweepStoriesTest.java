@@ -1,9 +1,11 @@
 package winnow.simulator.story.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static winnow.simulator.story.Story.ROOT;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -13,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.SweepRecord;
 import winnow.model.message.LedgerCalls;
+import winnow.model.message.Order;
 import winnow.model.message.SweepStep;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Outage;
@@ -42,6 +45,32 @@ class SpreadSweepStoriesTest extends SpreadSearchStories {
     assertThat(story.counted("searches_resumed")).isPositive();
     assertThat(story.counted("safety_alarms")).as("alarms").isZero();
     assertThat(story.present(chain)).hasSize(LINKS);
+  }
+
+  /** The review is cut off, so the gate never learns the top by which it could refuse the set. */
+  @Test
+  void marksFromBeforeTheLimitWasLoweredAreNotTakenOver() {
+    long[] list = story.newIds(LINKS);
+    int few = 80;
+    story.commit(
+        draft -> {
+          draft.create(list).link(ROOT, list[0]).link(ROOT, list[few]);
+          for (int i = 1; i < LINKS; i++) {
+            draft.link(list[i - 1], list[i]);
+          }
+        });
+    story.unlink(ROOT, list[0]);
+    story.unlink(ROOT, list[few]);
+    // The second top's turn passes meanwhile, so only the first one's sweep comes to the rest.
+    keepInUse(list[0], 20_000);
+    story.world.wires().drop(message -> isRequest(message, "GetRemains"));
+    long spread = story.counted("searches_spread");
+    story.world.runUntil(() -> story.counted("searches_spread") > spread);
+    story.order(new Order.SetSweepLimit(100));
+    story.world.runFor(LONG_ENOUGH_MS);
+
+    assertThat(story.present(list))
+        .containsExactlyElementsOf(Arrays.stream(list).skip(few).boxed().toList());
   }
 
   @Test
