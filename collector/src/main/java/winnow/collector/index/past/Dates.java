@@ -102,6 +102,10 @@ public final class Dates {
     Place place() {
       return new Place(tid, bound);
     }
+
+    long firstId() {
+      return changes.isEmpty() ? bound : changes.getFirst().id();
+    }
   }
 
   /** A page's place in their order. */
@@ -135,11 +139,7 @@ public final class Dates {
   private long openLast;
   private int openCreated;
 
-  /** A large commit's changes are often looked up in the order of their ids. */
-  private @Nullable Page lastRead;
-
-  /** No earlier page than that has an id at or above this one. */
-  private long lastReadFrom;
+  private final PageCursor cursor = new PageCursor(this::lastOrCovering);
 
   Dates(Rows stored, int pageChanges, Consumer<Page> whenStored) {
     this.stored = stored;
@@ -223,7 +223,7 @@ public final class Dates {
 
   void remove(Page page) {
     stored.delete(Keys.of(KIND, page.tid(), page.bound()));
-    lastRead = null;
+    cursor.forget();
   }
 
   private void reach(long tid, long id) {
@@ -240,28 +240,24 @@ public final class Dates {
 
   /** What a commit did to the object, or null if it did not use it or has been judged. */
   public @Nullable Change find(long tid, long id) {
-    Page page = lastRead;
-    if (page == null || page.tid() != tid || id > page.bound() || id < lastReadFrom) {
-      byte[] last = stored.get(Keys.of(KIND, tid, LAST));
-      page = last == null ? null : decode(tid, LAST, last);
-      if (page != null && id < firstIdOf(page)) {
-        page = read(Keys.of(KIND, tid, id), tid, 1).getFirst();
-      }
-      lastRead = page;
-      lastReadFrom = page == null ? id : Math.min(id, firstIdOf(page));
-    }
-    if (page != null) {
-      for (Change change : page.changes()) {
-        if (change.id() == id) {
-          return change;
-        }
-      }
-    }
-    return null;
+    return cursor.find(tid, id);
   }
 
-  private static long firstIdOf(Page page) {
-    return page.changes().isEmpty() ? page.bound() : page.changes().getFirst().id();
+  /** Most commits have one page, and a look-up costs less than a seek. */
+  private @Nullable Page lastOrCovering(long tid, long id) {
+    byte[] last = stored.get(Keys.of(KIND, tid, LAST));
+    Page page = last == null ? null : decode(tid, LAST, last);
+    return page != null && id < page.firstId() ? covering(tid, id) : page;
+  }
+
+  /** The page of a commit that would hold the object's change. */
+  @Nullable Page covering(long tid, long id) {
+    List<Page> pages = read(Keys.of(KIND, tid, id), tid, 1);
+    return pages.isEmpty() ? null : pages.getFirst();
+  }
+
+  int pageChanges() {
+    return pageChanges;
   }
 
   /** Large pages come fewer at a time. */

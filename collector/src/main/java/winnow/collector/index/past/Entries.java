@@ -1,14 +1,17 @@
 package winnow.collector.index.past;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import winnow.model.ReferenceDiff;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
 import winnow.runtime.Keys;
 
 /**
@@ -17,7 +20,7 @@ import winnow.runtime.Keys;
  * So however long the run is, an object has no more entries than references then and now.
  *
  * <p>Entries lie in order, in chunks that may span objects. A chunk's key is an upper bound of its
- * entries, so one seek finds it, and a large commit writes each chunk once.
+ * entries, so one seek finds it, and a step writes each chunk once.
  */
 public final class Entries {
   static final char KIND = 'a';
@@ -34,7 +37,7 @@ public final class Entries {
   /** One end of a reference: {@code other} is a referrer or a referent of {@code owner}. */
   public record End(long owner, boolean ofReferrers, long other) implements Comparable<End> {
     private static final End LOWEST = new End(0, false, 0);
-    private static final End HIGHEST = new End(Long.MAX_VALUE, true, Long.MAX_VALUE);
+    static final End HIGHEST = new End(Long.MAX_VALUE, true, Long.MAX_VALUE);
 
     @Override
     public int compareTo(End that) {
@@ -46,11 +49,11 @@ public final class Entries {
           : Long.compare(other, that.other);
     }
 
-    private byte[] key() {
+    byte[] key() {
       return Keys.of(KIND, owner, ofReferrers ? 1 : 0, other);
     }
 
-    private static End of(byte[] key) {
+    static End of(byte[] key) {
       return new End(Keys.number(key, 0), Keys.number(key, 1) == 1, Keys.number(key, 2));
     }
   }
@@ -68,23 +71,8 @@ public final class Entries {
     }
   }
 
-  /** Gives a reference's new entry, or null if it needs none. */
-  private interface Rule {
-    @Nullable Entry apply(End end, @Nullable Entry old, long tid, boolean added);
-  }
-
-  /** It covers at least the ends from {@code lowest} through {@code bound}. */
-  private record Chunk(End lowest, End bound, List<Entry> entries) {
-    boolean covers(End end) {
-      return lowest.compareTo(end) <= 0 && end.compareTo(bound) <= 0;
-    }
-  }
-
-  private static final Comparator<Entry> BY_END = Comparator.comparing(Entry::end);
-
   private final Rows stored;
   private final int chunkEntries;
-  private @Nullable Chunk edited;
   private long writtenBytes;
 
   Entries(Rows stored, int chunkEntries) {
@@ -156,66 +144,60 @@ public final class Entries {
     return !keys.isEmpty();
   }
 
-  /** Object by object, so that a hub's changes share their chunks. The sort keeps their order. */
-  private void apply(List<Dates.Page> pages, Rule rule) {
+  private void apply(List<Dates.Page> pages, EntryRewrite.Rule rule) {
     List<Dates.Change> changes = new ArrayList<>();
     pages.forEach(page -> changes.addAll(page.changes()));
     changes.sort(Comparator.comparingLong(Dates.Change::id));
-    for (Dates.Change change : changes) {
-      change.forEachReference(
-          (tid, ofReferrers, other, added) ->
-              edit(new End(change.id(), ofReferrers, other), tid, added, rule));
-    }
-    store();
-  }
-
-  private void edit(End end, long tid, boolean added, Rule rule) {
-    if (edited == null || !edited.covers(end) || edited.entries().size() >= 2 * chunkEntries) {
-      store();
-      edited = covering(end);
-    }
-    List<Entry> entries = edited.entries();
-    int at = Collections.binarySearch(entries, new Entry(end, false, 0, 0), BY_END);
-    Entry entry = rule.apply(end, at < 0 ? null : entries.remove(at), tid, added);
-    if (entry != null) {
-      entries.add(at < 0 ? -at - 1 : at, entry);
-    }
-  }
-
-  private Chunk covering(End end) {
-    try (KeyValueReader.Scan scan = scanFrom(end)) {
-      if (!scan.next()) {
-        return new Chunk(end, End.HIGHEST, new ArrayList<>());
+    List<KeyValues.Change> writes;
+    try (EntryRewrite rewrite = new EntryRewrite(stored, chunkEntries, rule)) {
+      for (int from = 0, to = 0; from < changes.size(); from = to) {
+        while (to < changes.size() && changes.get(to).id() == changes.get(from).id()) {
+          to++;
+        }
+        editInOrder(changes.subList(from, to), false, rewrite);
+        editInOrder(changes.subList(from, to), true, rewrite);
       }
-      List<Entry> entries = decode(scan.value());
-      End first = entries.getFirst().end();
-      return new Chunk(first.compareTo(end) < 0 ? first : end, End.of(scan.key()), entries);
+      writes = rewrite.finish();
+    }
+    for (KeyValues.Change write : writes) {
+      byte[] chunk = write.value();
+      if (chunk == null) {
+        stored.delete(write.key());
+      } else {
+        stored.put(write.key(), chunk);
+        writtenBytes += chunk.length;
+      }
     }
   }
 
-  private void store() {
-    if (edited == null) {
-      return;
+  /** One direction of one object's changes. */
+  private static void editInOrder(
+      List<Dates.Change> changes, boolean ofReferrers, EntryRewrite rewrite) {
+    LongArrayList others = new LongArrayList();
+    LongArrayList flips = new LongArrayList();
+    for (Dates.Change change : changes) {
+      ReferenceDiff diff = ofReferrers ? change.referrers() : change.referents();
+      others.addElements(others.size(), diff.added());
+      while (flips.size() < others.size()) {
+        flips.add(2 * change.tid() + 1);
+      }
+      others.addElements(others.size(), diff.dropped());
+      while (flips.size() < others.size()) {
+        flips.add(2 * change.tid());
+      }
     }
-    List<Entry> entries = edited.entries();
-    if (entries.isEmpty()) {
-      stored.delete(edited.bound().key());
+    LongArrays.quickSort(others.elements(), flips.elements(), 0, others.size());
+    for (int i = 0; i < others.size(); i++) {
+      End end = new End(changes.getFirst().id(), ofReferrers, others.getLong(i));
+      rewrite.edit(end, flips.getLong(i) / 2, flips.getLong(i) % 2 == 1);
     }
-    int pieces = Math.ceilDiv(entries.size(), chunkEntries);
-    for (int i = 1; i <= pieces; i++) {
-      var piece = entries.subList((i - 1) * entries.size() / pieces, i * entries.size() / pieces);
-      byte[] bytes = encode(piece);
-      stored.put((i == pieces ? edited.bound() : piece.getLast().end()).key(), bytes);
-      writtenBytes += bytes.length;
-    }
-    edited = null;
   }
 
   private KeyValueReader.Scan scanFrom(End end) {
     return stored.scan(end.key(), Keys.after(KIND));
   }
 
-  private static byte[] encode(List<Entry> entries) {
+  static byte[] encode(List<Entry> entries) {
     Encoder out = new Encoder(Long.BYTES * entries.size());
     End before = End.LOWEST;
     long tid = 0;

@@ -1,22 +1,38 @@
 package winnow.collector.index.past;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Optional;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * The references that the first unjudged commits changed, by object and in memory. It takes whole
- * commits until it is full, so all copies that have the same verdict can reach the same one. With
- * borrowed memory it goes further. A commit that would fill it alone is its last, and most of that
- * is looked up in its pages.
+ * commits until it is full, and all copies that have the same verdict can reach the one that {@link
+ * #gauge} names. With borrowed memory it goes further. A large commit is a {@link PagedCommit},
+ * which takes little of that memory. If even that would fill the epoch alone, the commit is its
+ * last.
  */
 final class Epoch {
   private static final int BYTES_AN_OBJECT = 96;
   private static final int BYTES_A_FLIP = 2 * Long.BYTES;
+
+  /** A commit is large if its changes would take more than this part of a usual epoch. */
+  private static final int PART_FOR_A_COMMIT = 8;
+
+  /** Bounds the pages that one read looks up. Fewer always fill what {@link #gauge} allows. */
+  private static final int MOST_PAGED = 64;
+
+  /**
+   * After so many, a commit is large only if it would fill an epoch. If they all change the same
+   * objects, far more of them fit in memory.
+   */
+  private static final int MANY_PAGED = 48;
 
   private static final int DROPPED = 1;
   private static final int OF_REFERRERS = 2;
@@ -31,12 +47,18 @@ final class Epoch {
    */
   private final Long2ObjectOpenHashMap<LongArrayList> flips = new Long2ObjectOpenHashMap<>();
 
+  /** Oldest first. */
+  private final Deque<PagedCommit> paged = new ArrayDeque<>();
+
   private long flipCount;
+  private long pagedBytes;
+  private long pagedReferences;
+
   private long lastTid;
   private long lastCommitBytes;
 
-  /** Of the last commit, it holds the changes of objects through this id. */
-  private long heldThrough;
+  /** While the last commit is held in memory, the objects that it changed. */
+  private final LongArrayList lastIds = new LongArrayList();
 
   Epoch(Dates dates, long mostBytes) {
     this.dates = dates;
@@ -44,12 +66,12 @@ final class Epoch {
   }
 
   long bytes() {
-    return BYTES_AN_OBJECT * (long) flips.size() + BYTES_A_FLIP * flipCount;
+    return BYTES_AN_OBJECT * (long) flips.size() + BYTES_A_FLIP * flipCount + pagedBytes;
   }
 
-  /** Whether a few objects have most of its changes. */
-  boolean isOfHubs() {
-    return 2 * BYTES_A_FLIP * flipCount > bytes();
+  /** Whether most of its changes are those of a few objects, or of large commits. */
+  boolean isDense() {
+    return 2 * BYTES_A_FLIP * (flipCount + pagedReferences) > bytes();
   }
 
   boolean hasRoom() {
@@ -57,15 +79,17 @@ final class Epoch {
   }
 
   boolean hasRoomWithin(long bytes) {
-    return bytes() < bytes && !endsWithLargeCommit();
+    return bytes() < bytes
+        && paged.size() < MOST_PAGED
+        && (paged.isEmpty() || chargeOf(paged.getLast()) < mostBytes);
   }
 
   /**
    * Is shown the pages from the first on, and says of each whether an epoch that has borrowed no
-   * memory would begin a commit with it.
+   * memory would begin a commit with it, even if it held every change in memory.
    */
   Predicate<Dates.Page> gauge() {
-    if (hasRoom()) {
+    if (paged.isEmpty() && hasRoom()) {
       return _ -> true;
     }
     LongSet objects = new LongOpenHashSet();
@@ -80,8 +104,15 @@ final class Epoch {
     };
   }
 
-  private boolean endsWithLargeCommit() {
-    return lastCommitBytes > mostBytes;
+  /** Never more than the {@link #gauge} counts, so that every copy gets as far as that says. */
+  private long chargeOf(PagedCommit commit) {
+    return Math.min(mostBytes, Math.min(commit.bytes(), BYTES_A_FLIP * commit.references()));
+  }
+
+  /** Counts a commit's memory in or out. */
+  private void count(PagedCommit commit, int sign) {
+    pagedBytes += sign * chargeOf(commit);
+    pagedReferences += sign * commit.references();
   }
 
   /** The next page. */
@@ -89,16 +120,52 @@ final class Epoch {
     if (page.tid() != lastTid) {
       lastTid = page.tid();
       lastCommitBytes = 0;
-      heldThrough = -1;
+      lastIds.clear();
     }
     for (Dates.Change change : page.changes()) {
+      lastCommitBytes +=
+          change.references() == 0
+              ? 0
+              : BYTES_AN_OBJECT + BYTES_A_FLIP * (long) change.references();
+    }
+    if (!isLastPaged()
+        && lastCommitBytes <= mostBytes / (paged.size() < MANY_PAGED ? PART_FOR_A_COMMIT : 1)) {
+      forEachWithReferences(page, this::hold);
+    } else {
+      PagedCommit large = lastAsPaged();
+      count(large, -1);
+      forEachWithReferences(page, change -> large.add(change.id(), change.references()));
+      count(large, 1);
+    }
+  }
+
+  private static void forEachWithReferences(Dates.Page page, Consumer<Dates.Change> visitor) {
+    for (Dates.Change change : page.changes()) {
       if (change.references() > 0) {
-        lastCommitBytes += BYTES_AN_OBJECT + BYTES_A_FLIP * (long) change.references();
-        if (!endsWithLargeCommit()) {
-          hold(change);
-        }
+        visitor.accept(change);
       }
     }
+  }
+
+  private boolean isLastPaged() {
+    return !paged.isEmpty() && paged.getLast().tid() == lastTid;
+  }
+
+  /** Gives up what it holds of the last commit, which has turned out to be large. */
+  private PagedCommit lastAsPaged() {
+    if (!isLastPaged()) {
+      PagedCommit commit = new PagedCommit(lastTid, dates, mostBytes);
+      for (int i = 0; i < lastIds.size(); i++) {
+        long id = lastIds.getLong(i);
+        LongArrayList own = flips.get(id);
+        int first = indexAfter(own, lastTid - 1);
+        commit.add(id, (own.size() - first) / 2);
+        remove(id, own, first, own.size());
+      }
+      paged.add(commit);
+      count(commit, 1);
+    }
+    return paged.getLast();
   }
 
   private void hold(Dates.Change change) {
@@ -110,30 +177,36 @@ final class Epoch {
           own.add(other);
         });
     flipCount += change.references();
-    heldThrough = change.id();
+    lastIds.add(change.id());
   }
 
-  void forgetThrough(long tid) {
-    for (var each = Long2ObjectMaps.fastIterator(flips); each.hasNext(); ) {
-      LongArrayList own = each.next().getValue();
-      int judged = indexAfter(own, tid);
-      flipCount -= judged / 2;
-      if (judged == own.size()) {
-        each.remove();
-      } else if (judged > 0) {
-        own.removeElements(0, judged);
-        own.trim();
+  /** A verdict through a TID has judged the page. */
+  void forget(Dates.Page page, long through) {
+    while (!paged.isEmpty() && paged.getFirst().tid() <= through) {
+      count(paged.removeFirst(), -1);
+    }
+    for (Dates.Change change : page.changes()) {
+      LongArrayList own = flipsOf(change.id());
+      int judged = indexAfter(own, through);
+      if (judged > 0) {
+        remove(change.id(), own, 0, judged);
       }
     }
-    flips.trim();
-    if (lastTid <= tid) {
-      lastCommitBytes = 0;
+  }
+
+  private void remove(long id, LongArrayList own, int first, int end) {
+    flipCount -= (end - first) / 2;
+    if (end - first == own.size()) {
+      flips.remove(id);
+    } else {
+      own.removeElements(first, end);
+      own.trim();
     }
   }
 
   /**
    * Visits, oldest first, what the commits after a TID did to the object, apart from its {@link
-   * #unheldChange}. Returns how many references that was.
+   * #pagedChanges}. Returns how many references that was.
    */
   int forEachHeld(long id, long after, Dates.ReferenceVisitor visitor) {
     LongArrayList own = flipsOf(id);
@@ -152,11 +225,16 @@ final class Epoch {
     return (end - first) / 2;
   }
 
-  /** What a large last commit did to the object, if that commit is after one TID and by another. */
-  Optional<Dates.Change> unheldChange(long id, long after, long through) {
-    return endsWithLargeCommit() && id > heldThrough && after < lastTid && lastTid <= through
-        ? Optional.ofNullable(dates.find(lastTid, id)).filter(change -> change.references() > 0)
-        : Optional.empty();
+  /** What the large commits after a TID did to the object. */
+  List<Dates.Change> pagedChanges(long id, long after) {
+    List<Dates.Change> changes = new ArrayList<>();
+    for (PagedCommit commit : paged) {
+      Dates.Change change = commit.tid() > after ? commit.find(id) : null;
+      if (change != null) {
+        changes.add(change);
+      }
+    }
+    return changes;
   }
 
   /**
@@ -166,14 +244,28 @@ final class Epoch {
   long forEachChange(long id, long after, long through, int most, Dates.ReferenceVisitor visitor) {
     LongArrayList own = flipsOf(id);
     int first = indexAfter(own, after);
+    int left = most;
+    for (PagedCommit commit : paged) {
+      Dates.Change change =
+          after < commit.tid() && commit.tid() <= through ? commit.find(id) : null;
+      if (change != null) {
+        int end = indexAfter(own, commit.tid());
+        if ((end - first) / 2 + change.references() > left) {
+          return visitAtMost(own, first, commit.tid() - 1, left, visitor);
+        }
+        left -= visit(own, first, end, visitor) + change.references();
+        change.forEachReference(visitor);
+        first = end;
+      }
+    }
+    return visitAtMost(own, first, through, left, visitor);
+  }
+
+  private static long visitAtMost(
+      LongArrayList own, int first, long through, int most, Dates.ReferenceVisitor visitor) {
     boolean fits = (indexAfter(own, through) - first) / 2 <= most;
     long last = fits ? through : (own.getLong(first + 2 * most) >>> FLAG_BITS) - 1;
-    int visited = visit(own, first, indexAfter(own, last), visitor);
-    Optional<Dates.Change> unheld = unheldChange(id, after, last);
-    if (unheld.isPresent() && visited + unheld.get().references() > most) {
-      return lastTid - 1;
-    }
-    unheld.ifPresent(change -> change.forEachReference(visitor));
+    visit(own, first, indexAfter(own, last), visitor);
     return last;
   }
 

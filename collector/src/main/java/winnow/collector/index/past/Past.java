@@ -124,8 +124,8 @@ public final class Past {
   }
 
   /** Whether a byte of the epoch saves as many entries as it can. */
-  boolean isOfHubs() {
-    return epoch.isOfHubs();
+  boolean isDense() {
+    return epoch.isDense();
   }
 
   void setFree(long bytes) {
@@ -183,11 +183,11 @@ public final class Past {
         pages -> {
           pages.forEach(visitor);
           entries.retire(pages.stream().filter(run::contains).toList());
+          pages.forEach(page -> epoch.forget(page, through));
           pages.forEach(dates::remove);
         });
     if (through > after) {
       wanted = 0;
-      epoch.forgetThrough(through);
       loaded = loaded.orLater(Place.endOf(through));
       pass(unloaded > through ? unloaded : dates.tidAfter(loaded));
     }
@@ -257,16 +257,14 @@ public final class Past {
                 flip.accept(other);
               }
             }));
-    ReferenceDiff large =
-        epoch
-            .unheldChange(row.id(), tid, Dates.NO_TID)
-            .map(change -> ofReferrers ? change.referrers() : change.referents())
-            .orElse(ReferenceDiff.NONE);
-    for (long[] ids : List.of(large.added(), large.dropped())) {
-      int first = SortedIds.countThrough(ids, from - 1);
-      int end = Math.min(ids.length, first + limit);
-      Arrays.stream(ids, first, end).forEach(flip);
-      last = end == ids.length ? last : Math.min(last, ids[end - 1]);
+    for (Dates.Change change : epoch.pagedChanges(row.id(), tid)) {
+      ReferenceDiff large = ofReferrers ? change.referrers() : change.referents();
+      for (long[] ids : List.of(large.added(), large.dropped())) {
+        int first = SortedIds.countThrough(ids, from - 1);
+        int end = Math.min(ids.length, first + limit);
+        Arrays.stream(ids, first, end).forEach(flip);
+        last = end == ids.length ? last : Math.min(last, ids[end - 1]);
+      }
     }
     long[] ids = odd.toLongArray();
     Arrays.sort(ids);

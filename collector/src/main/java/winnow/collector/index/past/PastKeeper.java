@@ -69,12 +69,12 @@ public final class PastKeeper {
 
   /**
    * Entries cost most where commits are densest. So a busy copy gets a whole epoch if it can, and
-   * one of hubs goes on growing.
+   * one of hubs or of large commits goes on growing.
    */
   private void borrow() {
     long held = past.bytes();
     long longer = Math.min(held + epochBytes, MOST_EPOCHS * epochBytes);
-    if (past.isBusy() && past.isOfHubs() && memory.tryResizePreferred(Math.max(longer, held))) {
+    if (past.isBusy() && past.isDense() && memory.tryResizePreferred(Math.max(longer, held))) {
       past.setFree(longer);
     } else if (past.isBusy() && memory.tryResize(Math.max(epochBytes, held))) {
       past.setFree(epochBytes);

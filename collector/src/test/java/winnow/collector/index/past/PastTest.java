@@ -68,6 +68,59 @@ class PastTest {
     assertThat(hub.past.bytes()).isZero();
   }
 
+  /** Each commit gives the same thousand objects eight new referrers, and would fill an epoch. */
+  @Test
+  void aBacklogOfWideCommitsCostsNoWriteBeyondTheirPages() {
+    Files files = new Files();
+    files.past.setFree(16 * Files.EPOCH_BYTES);
+    long pages = files.commit(32);
+
+    assertThat(files.stored.writes).isEqualTo(pages);
+    assertThat(files.past.bytes()).isLessThan(4 * Files.EPOCH_BYTES);
+    long reads = files.stored.gets + files.stored.scans;
+    for (long id = 0; id < Files.COUNT; id++) {
+      assertThat(files.past.differing(row(id, 32), true, 30, 0, Long.MAX_VALUE, 99).ids())
+          .containsExactly(LongStream.range(8 * 31, 8 * 33).toArray());
+    }
+    assertThat(files.stored.gets + files.stored.scans - reads).isEqualTo(2 * pages / 32);
+  }
+
+  @Test
+  void beyondTheEpochTheyAreEnteredWithoutASeekForEachObject() {
+    Files files = new Files();
+    files.commit(8);
+    long entered = files.counters.get("past_pages_entered").sum();
+    long seeks = files.stored.scans;
+    files.commit(1);
+
+    assertThat(entered).isPositive();
+    assertThat(files.stored.scans - seeks).isLessThan(10);
+  }
+
+  private static final class Files {
+    static final int COUNT = 1_000;
+    static final int EPOCH_BYTES = 100_000;
+
+    final Unbuffered stored = new Unbuffered();
+    final Counters counters = new Counters();
+    final Past past = new Past(stored, tuning(48, EPOCH_BYTES), 1, counters, 0);
+    long tid;
+
+    /** Returns how many pages they took. */
+    long commit(int commits) {
+      for (int i = 0; i < commits; i++) {
+        tid++;
+        var diff = new ReferenceDiff(LongStream.range(8 * tid, 8 * tid + 8).toArray(), new long[0]);
+        for (long id = 0; id < COUNT; id++) {
+          past.dates().add(new Dates.Change(tid, id, 0, false, ReferenceDiff.NONE, diff));
+        }
+        past.dates().finish(tid);
+      }
+      settle(past);
+      return stored.keys(Dates.KIND, Dates.KIND);
+    }
+  }
+
   /** Memory, then references and table calls for a read, then table calls for a verdict. */
   private static List<Long> costsAtBacklog(int commits) {
     Hub hub = new Hub();
@@ -154,7 +207,8 @@ class PastTest {
     }
 
     private CollectorTuning someTuning() {
-      return tuning(1 + random.nextInt(20), 1 + random.nextInt(2_000));
+      return tuning(
+          1 + random.nextInt(20), 1 + random.nextInt(random.nextBoolean() ? 2_000 : 8_000));
     }
 
     private void restart() {
@@ -220,7 +274,7 @@ class PastTest {
 
     private void check() {
       if (random.nextInt(4) == 0) {
-        checkThatANewCopyEndsTheEpochAlike();
+        checkThatEveryCopyReachesWhatOneLists();
       }
       settle(past);
       assertThat(past.bytes()).isLessThanOrEqualTo((mayBorrow ? 5 : 2) * limits.epochBytes());
@@ -237,7 +291,7 @@ class PastTest {
     }
 
     /** A judge that has listed commits at one copy may read their rows at any other. */
-    private void checkThatANewCopyEndsTheEpochAlike() {
+    private void checkThatEveryCopyReachesWhatOneLists() {
       Unbuffered other = new Unbuffered();
       Dates cutOtherwise = new Dates(other, 1 + random.nextInt(3), _ -> {});
       past.dates()
@@ -255,12 +309,12 @@ class PastTest {
         each.extendTo(last());
         settle(each);
       }
-      assertThat(Math.min(past.epochEnd(), endOfEveryEpoch())).isEqualTo(copy.epochEnd());
-      assertThat(mayBorrow || past.epochEnd() == copy.epochEnd()).isTrue();
+      assertThat(List.of(past.epochEnd(), copy.epochEnd()))
+          .allMatch(end -> end >= endOfEveryEpoch(past) && end >= endOfEveryEpoch(copy));
     }
 
-    private long endOfEveryEpoch() {
-      var fits = past.withinEveryEpoch();
+    private long endOfEveryEpoch(Past listing) {
+      var fits = listing.withinEveryEpoch();
       long tid = 0;
       List<Dates.Page> pages = new ArrayList<>();
       past.dates().forEachPage(judged, last(), pages::add);
@@ -270,7 +324,7 @@ class PastTest {
         }
         tid = page.tid();
       }
-      return Long.MAX_VALUE;
+      return Dates.NO_TID - 1;
     }
 
     private void checkDiffering(Row row, Side side, int tid) {

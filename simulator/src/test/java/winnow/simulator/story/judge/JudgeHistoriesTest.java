@@ -116,7 +116,7 @@ class JudgeHistoriesTest {
       strained = partitions > 3;
       dice = new Dice(new SplittableRandom(31L * seed + batchRows));
       long graceMs = dice.oneOf(300L, 2_000L);
-      int epochBytes = strained ? 100 : EPOCH_BYTES.get(seed % EPOCH_BYTES.size());
+      int epochBytes = strained ? 1 : EPOCH_BYTES.get(seed % EPOCH_BYTES.size());
       story =
           new Story(
               seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows, epochBytes)));
