@@ -27,6 +27,7 @@ import winnow.testkit.bench.Scenario;
 import winnow.testkit.bench.Settings;
 import winnow.testkit.bench.Victim;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.Shape;
 import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
@@ -85,6 +86,12 @@ final class BenchCommand implements Runnable {
       fallbackValue = "true",
       description = "Gives the subtree parent pointers, and references to live objects (yes).")
   boolean parents;
+
+  @Option(
+      names = "--documents",
+      description =
+          "Gives the subtree the real shape instead: documents with parent pointers only inside them, and pictures that live pages share.")
+  boolean documents;
 
   @Option(
       names = "--bodies",
@@ -216,7 +223,7 @@ final class BenchCommand implements Runnable {
             size.orElse(scenario.size()),
             layout.orElse(scenario.layout()),
             live,
-            parents,
+            subtree(),
             graphBodies,
             Objects.requireNonNullElse(
                 imports, dir.isEmpty() && (fleet != null || !where.isElsewhere())),
@@ -229,6 +236,14 @@ final class BenchCommand implements Runnable {
         patience,
         new Settings.Trouble(victims, killEvery, relinkAfter, outages, !noRebuild),
         !noAudit);
+  }
+
+  private Shape subtree() {
+    if (documents && !parents) {
+      throw new IllegalArgumentException(
+          "give only one of --documents and --no-parents: documents have parent pointers");
+    }
+    return documents ? Shape.DOCUMENTS : parents ? Shape.SUBTREE : Shape.TREE;
   }
 
   private TestCluster cluster(Scenario scenario) {

@@ -18,7 +18,7 @@ import winnow.v1.StoredObject;
  *
  * @param count the least that the cluster's count of reclaimed objects is once it has gone
  */
-record Burst(Bench bench, Archive archive, long windowEnd, long count) {
+record Burst(Bench bench, Archive archive, long tid, long windowEnd, long count) {
   private static final int PROBES = 2_000;
   private static final int READ_SIZE = 500;
 
@@ -28,7 +28,8 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
   static Burst detach(Bench bench, Archive archive, Edit edit) {
     bench.report().progress("detaching " + archive.subject().size() + " objects");
     long count = bench.reclaimed() + archive.subject().size();
-    return new Burst(bench, archive, bench.session().windowEnd(archive.detach(edit)), count);
+    Edit.Receipt detached = archive.detach(edit);
+    return new Burst(bench, archive, detached.tid(), bench.session().windowEnd(detached), count);
   }
 
   /** Follows it to the end, on a cluster that has nothing else to reclaim. */
@@ -61,7 +62,7 @@ record Burst(Bench bench, Archive archive, long windowEnd, long count) {
     }
     Time.sleepUntil(windowEnd);
     return inWindow
-        ? new Burst(bench, archive, windowEnd, others + archive.subject().size())
+        ? new Burst(bench, archive, tid, windowEnd, others + archive.subject().size())
         : this;
   }
 

@@ -13,11 +13,9 @@ import winnow.testkit.editorial.Editors;
 import winnow.testkit.graph.Archive;
 import winnow.testkit.measure.Phase;
 import winnow.testkit.measure.Report;
-import winnow.v1.StatusReply;
 
 /** Detaches an archive's subject, and measures all that follows until its space is back. */
 final class BurstRun {
-  private static final Duration READY_POLL = Duration.ofMillis(500);
 
   private final Bench bench;
   private final Report report;
@@ -44,14 +42,15 @@ final class BurstRun {
     try (var space = new SpaceWatch(bench, bytes)) {
       editors.ifPresent(load -> load.meter().read());
       Burst burst = Burst.detach(bench, archive, bench.session().edit());
-      try (var _ = new Timeline(report, space, editors.map(Editors::meter), burst.windowEnd())) {
+      try (var _ = new Timeline(report, space, editors.map(Editors::meter), burst.windowEnd());
+          var _ = new Milestones(bench, burst)) {
         CompletableFuture<Void> reclaimed = Parallel.start(() -> awaitReclaimed(burst));
         CompletableFuture<Void> freed =
             reclaimed.thenRunAsync(() -> awaitFreed(burst, space), Thread::startVirtualThread);
         CompletableFuture<Void> allBack =
             new Kills(bench, archive.subject().top())
                 .during(freed, burst.windowEnd() + bench.settings().patience().toNanos());
-        Phase window = Phase.of(bench.cluster(), () -> watchWindow(burst));
+        Phase window = Phase.of(bench.cluster(), () -> Time.sleepUntil(burst.windowEnd()));
         Phase reclaiming = Phase.of(bench.cluster(), () -> Parallel.join(reclaimed));
         Phase freeing = Phase.of(bench.cluster(), () -> Parallel.join(freed));
         Parallel.join(allBack);
@@ -113,28 +112,6 @@ final class BurstRun {
 
   private void endStage(String name) {
     editors.ifPresent(load -> latencies.put(name, load.meter().read().latency()));
-  }
-
-  /** Notes when the whole set is ready, and returns at the window's end. */
-  private void watchWindow(Burst burst) {
-    long detached = burst.windowEnd() - bench.session().window().toNanos();
-    Optional<Duration> ready = Optional.empty();
-    while (ready.isEmpty() && Time.since(burst.windowEnd()).plus(READY_POLL).isNegative()) {
-      Time.sleep(READY_POLL);
-      if (objectsReady() >= archive.subject().size()) {
-        ready = Optional.of(Time.since(detached));
-      }
-    }
-    report.figure("ready_s", ready);
-    Time.sleepUntil(burst.windowEnd());
-  }
-
-  /** The status gives a set's bytes once it is whole and the stores have counted them. */
-  private long objectsReady() {
-    return bench.cluster().client().status().getSweepsList().stream()
-        .filter(sweep -> sweep.getBytes() > 0)
-        .mapToLong(StatusReply.Sweep::getObjects)
-        .sum();
   }
 
   private void reportOrdinaryOrphans(Editors load, Phase reclaiming, Phase freeing) {

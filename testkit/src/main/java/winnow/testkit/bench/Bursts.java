@@ -46,7 +46,11 @@ final class Bursts {
         throw new Violation("an orphan was reclaimed under a hold");
       }
       operator.releaseHold(HOLD);
-      compare(bench, editors, new Burst(bench, archive, System.nanoTime(), burst.count()), held);
+      compare(
+          bench,
+          editors,
+          new Burst(bench, archive, burst.tid(), System.nanoTime(), burst.count()),
+          held);
     }
   }
 

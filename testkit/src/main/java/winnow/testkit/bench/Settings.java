@@ -32,7 +32,7 @@ public record Settings(
    * The scenario's own graph, such as the subtree of a burst.
    *
    * @param live the live objects that lie among it, for each of its own
-   * @param parents whether a subtree has parent pointers, and references to live objects
+   * @param subtree the shape of a large subtree
    * @param imports whether a scenario that opens with the graph imports it, and commits no part
    * @param repository the git repository whose objects the scenario of that name takes
    */
@@ -40,7 +40,7 @@ public record Settings(
       long size,
       Layout layout,
       double live,
-      boolean parents,
+      Shape subtree,
       Bodies.Sizes bodies,
       boolean imports,
       Path repository) {
@@ -48,19 +48,15 @@ public record Settings(
         long size,
         Layout layout,
         double live,
-        boolean parents,
+        Shape subtree,
         Bodies.Sizes bodies,
         boolean imports) {
-      this(size, layout, live, parents, bodies, imports, Path.of("."));
+      this(size, layout, live, subtree, bodies, imports, Path.of("."));
     }
 
     public Graph {
       require("size", size, 0, 2_000_000_000);
       require("live", (long) Math.ceil(live), 0, 100);
-    }
-
-    Shape subtree() {
-      return parents ? Shape.SUBTREE : Shape.TREE;
     }
   }
 

@@ -9,6 +9,7 @@ import winnow.model.Ids;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Album;
 import winnow.testkit.graph.Archive;
+import winnow.testkit.graph.Edit;
 import winnow.testkit.graph.Forest;
 import winnow.testkit.graph.Known;
 import winnow.testkit.graph.Session;
@@ -111,14 +112,13 @@ final class Shapes {
       session.edit().write(holders.get(i), share).commit();
     }
     long count = bench.reclaimed() + ring.size();
-    archive.detach(session.edit());
-    long windowEnd = 0;
+    Edit.Receipt last = archive.detach(session.edit());
     // The first holder goes last, since a small ring has no branch for the others.
     for (Known holder : holders.reversed()) {
       Time.sleep(session.window().dividedBy(2));
-      windowEnd = session.windowEnd(session.edit().write(holder).commit());
+      last = session.edit().write(holder).commit();
     }
-    new Burst(bench, archive, windowEnd, count).follow();
+    new Burst(bench, archive, last.tid(), session.windowEnd(last), count).follow();
   }
 
   /** One object refers to a whole graph, and drops its references one commit at a time. */

@@ -1,6 +1,7 @@
 package winnow.testkit.graph;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -10,8 +11,8 @@ import java.util.function.LongUnaryOperator;
  * commit that also hangs it on its twig, so branches load in parallel and are never unreachable. A
  * second pass rewrites some objects, and adds the references between branches.
  *
- * <p>Objects are numbered: the branches in turn, then the trunk. Trunk and branches are each laid
- * out as a heap.
+ * <p>Objects are numbered: the branches in turn, then the trunk. The trunk is laid out as a heap,
+ * and so is each branch, unless it has {@link Documents} or {@link Pages}.
  *
  * @param branchSize objects in each branch
  * @param parent a live object above the forest
@@ -25,13 +26,13 @@ public record Forest(
     long parent,
     LongUnaryOperator outside,
     LongUnaryOperator ids) {
-  private static final int FANOUT = 8;
+
   private static final int REWRITTEN_ONE_IN = 37;
   private static final int SHARING_ONE_IN = 10;
 
   /** The objects in a trunk that has at least this many leaves. */
   static int trunkSize(int branches) {
-    return branches + Math.ceilDiv(branches, FANOUT - 1);
+    return branches + Math.ceilDiv(branches, Heap.FANOUT - 1);
   }
 
   public int trunkSize() {
@@ -68,10 +69,19 @@ public record Forest(
   /** The number of the object above this one, which is not the top. */
   public long above(long number) {
     if (number >= foliage()) {
-      return foliage() + (number - foliage() - 1) / FANOUT;
+      return foliage() + Heap.above(number - foliage());
     }
     long place = number % branchSize;
-    return place == 0 ? twig((int) (number / branchSize)) : number - place + (place - 1) / FANOUT;
+    if (place == 0) {
+      return twig((int) (number / branchSize));
+    }
+    long above =
+        switch (shape) {
+          case DOCUMENTS -> Documents.above(place);
+          case PAGES -> new Pages(branchSize).above(place);
+          default -> Heap.above(place);
+        };
+    return number - place + above;
   }
 
   /** How often the object is written after its creation, once loading is over. */
@@ -86,7 +96,7 @@ public record Forest(
           case RING -> place == 0;
           case CHAIN -> place == branchSize - 1;
           case SCATTERED_CHAIN -> true;
-          case TREE, PARENTS, SUBTREE, HUB, FOLDER -> false;
+          case TREE, PARENTS, SUBTREE, DOCUMENTS, PAGES, HUB, FOLDER -> false;
         };
     return linksOtherBranch || number % REWRITTEN_ONE_IN == 0 ? 1 : 0;
   }
@@ -98,14 +108,24 @@ public record Forest(
     } else {
       addBranchRefs(refs, number, revision > 0);
     }
-    if (shape == Shape.PARENTS || shape == Shape.SUBTREE) {
+    if (pointsUp(number)) {
       refs.add(number == foliage() ? parent : id(above(number)));
     }
     return refs.toLongArray();
   }
 
+  private boolean pointsUp(long number) {
+    long place = number < foliage() ? number % branchSize : 0;
+    return switch (shape) {
+      case PARENTS, SUBTREE -> true;
+      case DOCUMENTS -> !Documents.isHead(place);
+      case PAGES -> new Pages(branchSize).isInHeap(place);
+      default -> false;
+    };
+  }
+
   private void addTrunkRefs(LongArrayList refs, long number, int revision) {
-    addChildren(refs, foliage(), number - foliage(), trunkSize());
+    Heap.forEachBelow(number - foliage(), trunkSize(), child -> refs.add(id(foliage() + child)));
     int branch = (int) (number - twig(0));
     // A finished chain hangs from the first twig alone.
     if (revision == 1 || (revision == 2 && branch == 0)) {
@@ -116,14 +136,19 @@ public record Forest(
   private void addBranchRefs(LongArrayList refs, long number, boolean rewritten) {
     long place = number % branchSize;
     long first = number - place;
-    if (shape != Shape.CHAIN && !(shape == Shape.SCATTERED_CHAIN && rewritten)) {
-      addChildren(refs, first, place, branchSize);
+    LongConsumer add = child -> refs.add(id(first + child));
+    if (shape == Shape.DOCUMENTS) {
+      Documents.forEachBelow(place, branchSize, add);
+    } else if (shape == Shape.PAGES) {
+      new Pages(branchSize).forEachBelow(place, add);
+    } else if (shape != Shape.CHAIN && !(shape == Shape.SCATTERED_CHAIN && rewritten)) {
+      Heap.forEachBelow(place, branchSize, add);
     }
     var across = new LongArrayList();
     switch (shape) {
-      case TREE, PARENTS -> {}
-      case SUBTREE -> {
-        if (number % SHARING_ONE_IN == 0) {
+      case TREE, PARENTS, PAGES -> {}
+      case SUBTREE, DOCUMENTS -> {
+        if (number % SHARING_ONE_IN == 0 || shape.showsPicture(number)) {
           refs.add(outside.applyAsLong(number));
         }
       }
@@ -153,15 +178,7 @@ public record Forest(
         });
   }
 
-  private void addChildren(LongArrayList refs, long heap, long place, int heapSize) {
-    for (long child = place * FANOUT + 1;
-        child <= (place + 1) * FANOUT && child < heapSize;
-        child++) {
-      refs.add(id(heap + child));
-    }
-  }
-
   private int firstLeaf() {
-    return Math.ceilDiv(branchSize - 1, FANOUT);
+    return Math.ceilDiv(branchSize - 1, Heap.FANOUT);
   }
 }

@@ -49,7 +49,7 @@ public record Region(Forest subject, Forest neighbours, Bodies bodies, Placement
       long subjectSize = (long) branches() * BRANCH_SIZE + slots().trunk();
       var neighbours =
           new Forest(
-              Shape.PARENTS,
+              shape == Shape.DOCUMENTS ? Shape.PAGES : Shape.PARENTS,
               branches(),
               STRIPES_A_BRANCH * 2 * slots().gap(),
               parent,
@@ -61,12 +61,16 @@ public record Region(Forest subject, Forest neighbours, Bodies bodies, Placement
       return new Region(subject, neighbours, bodies, placement);
     }
 
-    /** A random one in the branch that is made in the same commit. */
+    /**
+     * The object's picture, or else a random one, in the branch that is made in the same commit.
+     */
     private long neighbourOf(long number, Forest neighbours) {
-      long random = HashCommon.murmurHash3(bodies.seed() + number);
-      return neighbours.id(
-          neighbours.first((int) (number / BRANCH_SIZE))
-              + Math.floorMod(random, neighbours.branchSize()));
+      long place =
+          shape.showsPicture(number)
+              ? new Pages(neighbours.branchSize()).picture(Documents.among(number))
+              : Math.floorMod(
+                  HashCommon.murmurHash3(bodies.seed() + number), neighbours.branchSize());
+      return neighbours.id(neighbours.first((int) (number / BRANCH_SIZE)) + place);
     }
   }
 

@@ -8,6 +8,16 @@ public enum Shape {
   PARENTS,
   /** Their children and their parent, and one in ten a live object outside the forest. */
   SUBTREE,
+  /**
+   * The real shape. Folders hold documents whose parent pointers stay inside them, so each is a
+   * component. Each shows a picture that a live page has too, and one object in ten refers to some
+   * other live object.
+   */
+  DOCUMENTS,
+  /**
+   * The neighbours of those: like {@link #PARENTS}, with pages, their revisions and the pictures.
+   */
+  PAGES,
   /** Their children, and each leaf the leaves to its left and right, across branches. */
   BTREE,
   /** Their children and one hub outside the forest. */
@@ -20,6 +30,10 @@ public enum Shape {
   CHAIN,
   /** The same place in the next branch: a chain that leaves its block of ids at every link. */
   SCATTERED_CHAIN;
+
+  boolean showsPicture(long number) {
+    return this == DOCUMENTS && Documents.showsPicture(number);
+  }
 
   boolean isChain() {
     return this == CHAIN || this == SCATTERED_CHAIN;

@@ -22,6 +22,7 @@ import winnow.testkit.graph.Album;
 import winnow.testkit.graph.Bodies;
 import winnow.testkit.graph.Known;
 import winnow.testkit.graph.Session;
+import winnow.testkit.graph.Shape;
 import winnow.testkit.graph.Site;
 import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
@@ -33,7 +34,7 @@ class ScenarioTest {
       new Settings(
           3,
           2_000,
-          new Settings.Graph(6_000, Layout.AGED, 1, true, Bodies.Sizes.SMALL, false),
+          new Settings.Graph(6_000, Layout.AGED, 1, Shape.SUBTREE, Bodies.Sizes.SMALL, false),
           Bodies.Sizes.EDITORIAL,
           100,
           4,

@@ -18,6 +18,7 @@ import winnow.server.local.LocalCluster;
 import winnow.testkit.TestCluster;
 import winnow.testkit.Time;
 import winnow.testkit.graph.Bodies;
+import winnow.testkit.graph.Shape;
 import winnow.testkit.graph.layout.Layout;
 import winnow.testkit.measure.Report;
 
@@ -29,7 +30,7 @@ class SummaryTest {
 
   @Test
   void aBurstOfRealBodiesWithSparseIdsGivesItsSpaceBack() {
-    var graph = new Settings.Graph(6_000, Layout.SPARSE, 1, true, Bodies.Sizes.REAL, true);
+    var graph = new Settings.Graph(6_000, Layout.SPARSE, 1, Shape.SUBTREE, Bodies.Sizes.REAL, true);
     Map<String, String> summary = run("burst", graph, 0, SECOND);
 
     assertThat(number(summary, "dead_mb")).isBetween(15.0, 40.0);
@@ -38,6 +39,20 @@ class SummaryTest {
     assertThat(number(summary, "peak_mb") - number(summary, "before_mb"))
         .as("the rise in MB, against the manual's 16 MiB for each of the two partitions")
         .isBetween(0.0, 2 * (16 << 20) / 1e6);
+  }
+
+  @Test
+  void aBurstOfImportedDocumentsKeepsTheirPictures() {
+    var graph = new Settings.Graph(6_000, Layout.AGED, 1, Shape.DOCUMENTS, Bodies.Sizes.REAL, true);
+    Map<String, String> summary = run("burst", graph, 0, SECOND);
+    assertThat(number(summary, "caught_up_s")).isGreaterThanOrEqualTo(number(summary, "verdict_s"));
+  }
+
+  @Test
+  void documentsCanBeCommittedToo() {
+    var graph =
+        new Settings.Graph(6_000, Layout.AGED, 3, Shape.DOCUMENTS, Bodies.Sizes.SMALL, false);
+    assertThat(run("linked-burst", graph, 0, SECOND)).containsEntry("check", "passed");
   }
 
   @ParameterizedTest
@@ -72,7 +87,7 @@ class SummaryTest {
   }
 
   private static Settings.Graph graph(long size, Layout layout) {
-    return new Settings.Graph(size, layout, 3, true, Bodies.Sizes.SMALL, true);
+    return new Settings.Graph(size, layout, 3, Shape.SUBTREE, Bodies.Sizes.SMALL, true);
   }
 
   private static double number(Map<String, String> summary, String name) {

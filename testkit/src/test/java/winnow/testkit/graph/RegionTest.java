@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +55,7 @@ class RegionTest {
         refs.put(forest.id(number), forest.refs(number, forest.revision(number)));
       }
       var reached = new HashSet<>(Set.of(PARENT, HUB));
-      if (shape == Shape.SUBTREE && forest.equals(region.subject())) {
+      if ((shape == Shape.SUBTREE || shape == Shape.DOCUMENTS) && forest.equals(region.subject())) {
         Forest live = region.neighbours();
         LongStream.range(0, live.size()).map(live::id).forEach(reached::add);
       }
@@ -83,6 +84,37 @@ class RegionTest {
     }
     assertThat(sharing).isEqualTo(3_000);
     assertThat(neighbours.foliage()).isEqualTo(3 * subject.foliage());
+  }
+
+  @Test
+  void eachDocumentIsAComponentWithAPictureThatIsNearerToItThanToItsLivePage() {
+    Region region = region(Shape.DOCUMENTS, Layout.AGED);
+    var pictures = new HashSet<Long>();
+    for (long head = 0; head < region.subject().foliage(); head += 30) {
+      Region.Member picture = null;
+      for (long number = head; number < head + 30; number++) {
+        assertThat(region.last(region.subject(), region.subject().above(number)).refs())
+            .contains(region.subject().id(number));
+        for (long id : region.last(region.subject(), number).refs()) {
+          Region.Member referent = region.at(id - FIRST_ID);
+          if (!referent.inSubject()) {
+            picture = referent;
+          } else if (head % 3_000 > 0) {
+            assertThat(referent.number()).isBetween(head, head + 29);
+          }
+        }
+      }
+      long number = Objects.requireNonNull(picture).number();
+      assertThat(region.last(region.neighbours(), number).refs()).isEmpty();
+      assertThat(depth(region.neighbours(), number))
+          .isGreaterThan(depth(region.subject(), head + 29) + 15);
+      pictures.add(number);
+    }
+    assertThat(pictures).hasSize(1_000);
+  }
+
+  private static int depth(Forest forest, long number) {
+    return number == forest.foliage() ? 0 : 1 + depth(forest, forest.above(number));
   }
 
   @ParameterizedTest
