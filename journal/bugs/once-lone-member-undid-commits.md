@@ -61,14 +61,36 @@ An independent tester (a model) then tried that fix, and found three more faults
 
 `OldLedgerStoriesTest` has a story for each.
 
+## A member that was moved, and founders that were restored
+
+An independent tester (a model) tried those fixes on processes. It could no longer make sound stores delete, and found two more faults, twice each.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| A lone member was moved to another machine, and the first came back from a snapshot. With newer nodes calling it, it gave an old body and took a commit. 0.5.0 does too | A caller objects only if it states more than one member, and these stated one | A caller counts a former member beside the present one, so it states two |
+| One of three founders was replaced, and all three were then restored. Running nodes never took their topology, so every call was `UNAVAILABLE` until they restarted. 0.5.0 passes | `Membership` took founders for a lone member, since their list is empty however many they are | A node that doubts a topology asks its leader among how many it leads (`GetElection`) |
+
+Writing the stories showed two relatives.
+
+- Once every node has the new `ledgers`, nobody calls the first machine at all, so it served with no fault of the network. The proof does not cover that, since the others could have called.
+  The topology now remembers the last seven members that were once alone, and the leader calls those that have left every 400 ms. A lone member listens for a second before it leads, so it hears in time.
+- If the ledger had *grown* before its founders were restored, they refused the running nodes for stating another number. Several founders now let a caller pass that is in the history which they lost.
+
+| option | why not |
+| --- | --- |
+| Name the members in the envelope, and count the founders in the topology | Neither would work before the upgrade is finalized, nor for a snapshot from before that |
+| Count the topology's ledger nodes | It would let in a lone member whose snapshot knows a node that was about to be added, and this guard keeps stores from deleting |
+| Take a topology once two ledger nodes serve it | A ledger node that is no member repeats whatever it has heard |
+| Stop calling a former member at `forget-node` | The manual has the operator do that at once, and a snapshot comes back later |
+
+**Cost.** The leader dials the address of a once-lone member that was removed for as long as the database lives, whoever has that address by then. Before the upgrade is finalized nothing is remembered, and it calls only until `forget-node`.
+A caller from another database raises no objection, so the address can be used again.
+
+**Tests.** In `OldLedgerStoriesTest`, `norIfItHasHandedOverToOneOtherMember` and both cases of `aRunningNodeFollowsFoundersThatAreRestoredFromBeforeAChangeOfMembers` failed first. `LedgerTest.aMemberThatWasOnceAloneIsCalledWithinTheSecondThatItListens` has the leader's part.
+
 ## Still open
 
 A gap lies between the proof and the fix. A node that the old disk does not know objects only once it has called, which can take a few seconds.
 A newer node that has restarted and reaches no member has no topology. If it is a store, it counts only toward the half, as `norWhileOnlyARestartedStoreIsAheadOfIt` shows. Refusing while any store is ahead would close that only if the store has the old `ledgers` too, since with the new list it refuses every call of the stray leader. Stores would have to keep the list on their disks.
 
-An independent tester (a model) tried the last fixes on processes. It could no longer make sound stores delete, and found two more faults, twice each. Neither has a test yet.
-
-| how it showed | cause, by reading | what a fix needs |
-| --- | --- | --- |
-| A lone member was moved to another machine, and the first came back from a snapshot. With newer nodes calling it, it gave an old body and took a commit. 0.5.0 does too | A caller objects only if it states more than one member, and these state one | The envelope must name the members, and not only count them |
-| One of three founders was replaced, and all three were then restored. Running nodes never took their topology, so every call was `UNAVAILABLE` until they restarted. 0.5.0 passes | `Membership.isStray` takes founders for a lone member, since their list is empty however many they are | The topology must say how many founded it. Counting its ledger nodes would let in a lone member whose snapshot knows a node that was about to be added, and this guard keeps stores from deleting |
+A lone member that was moved and forgotten before the upgrade from 0.5.0 was finalized is not remembered. It hears only from nodes that still have it in their `ledgers`.

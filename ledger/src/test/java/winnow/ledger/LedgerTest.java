@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -234,6 +235,21 @@ class LedgerTest {
 
     assertThat(ledger.ask(new Status.Get()).resilience().wantedLedgers())
         .containsExactly("ledger", "second");
+  }
+
+  @Test
+  void aMemberThatWasOnceAloneIsCalledWithinTheSecondThatItListens() {
+    ledger.list(1, "former");
+    order(new Order.AddLedgerMember("ledger"));
+    ledger.list(2, "former", "ledger");
+    ledger.list(3, "ledger");
+    List<String> called = new ArrayList<>();
+    ledger.world.runFor(5_000);
+
+    ledger.world.wires().watch(message -> called.add(message.to()));
+    ledger.world.runFor(1_000);
+
+    assertThat(called).contains("former");
   }
 
   @Test

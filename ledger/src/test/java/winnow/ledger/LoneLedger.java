@@ -3,6 +3,7 @@ package winnow.ledger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import winnow.model.LedgerMembers;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -36,6 +37,7 @@ final class LoneLedger {
   private Counters counters;
   private long term;
   private long epochAbove;
+  private ListLog running;
 
   LoneLedger() {
     Host client = world.host("client");
@@ -89,6 +91,14 @@ final class LoneLedger {
     crashAndRestart();
   }
 
+  /** The member hears that these are the members now, and goes on leading. */
+  void list(long version, String... addresses) {
+    var list =
+        new LedgerMembers(version, LedgerMembers.founding(List.of(addresses)).seats(), List.of());
+    running.own.execute(() -> running.listener.listed(list));
+    world.runFor(2 * Heartbeat.INTERVAL_MS);
+  }
+
   void freeze(long millis) {
     world.machine(ADDRESS).pause();
     world.runFor(millis);
@@ -120,12 +130,13 @@ final class LoneLedger {
     counters = host.counters();
     Loop own = host.newLoop("ledger");
     Peers peers = new Peers(new Member("ledger-1", Role.LEDGER, ADDRESS, ""), List.of(ADDRESS));
+    running = new ListLog(own, ++term);
     own.execute(
         () ->
             LedgerMember.start(
                 host,
                 own,
-                new ListLog(own, ++term),
+                running,
                 peers,
                 new Founding(PARTITIONS, GRACE_MS, 1, 3),
                 _ -> new NoStream()));

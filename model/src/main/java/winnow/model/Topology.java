@@ -71,9 +71,11 @@ public record Topology(
    *
    * @param members empty while they are those that the database was founded with
    * @param wanted empty, unless the leader is to add or remove one
+   * @param onceAlone the latest that have been the only member. An old disk of theirs can lead
    */
-  public record Ledger(List<String> members, List<String> wanted) {
-    public static final Ledger FOUNDERS = new Ledger(List.of(), List.of());
+  public record Ledger(
+      List<String> members, List<String> wanted, @Since(7) List<String> onceAlone) {
+    public static final Ledger FOUNDERS = new Ledger(List.of(), List.of(), List.of());
 
     public boolean areFounders() {
       return members.isEmpty() && wanted.isEmpty();

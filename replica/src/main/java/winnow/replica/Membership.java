@@ -58,6 +58,9 @@ public final class Membership {
   private final TopologyServer server = new TopologyServer();
   private volatile View view;
 
+  /** A term whose leader has said that it is one of several members, or 0. */
+  private volatile long termOfSeveral;
+
   private int polls;
 
   public Membership(Host host, Peers peers) {
@@ -130,7 +133,7 @@ public final class Membership {
     if (declared && joins && peers.self().role() == Role.STORE) {
       noteBodiesHoldIds();
     }
-    if (known == null || (topology.version() > known.version() && !isStray(topology, known))) {
+    if (known == null || (topology.version() > known.version() && !mayBeStray(topology, known))) {
       host.addressing().learn(topology);
       view = new View(topology, ledgersIn(topology), relaysIn(topology), copiesIn(topology));
       loop.execute(() -> server.announce(topology));
@@ -139,12 +142,13 @@ public final class Membership {
   }
 
   /**
-   * Whether it is from a member that has led by itself, on a disk from before the members changed.
-   * Its version is a time of day, so it may be the higher.
+   * Whether it may be from a member that has led by itself, on a disk from before the members
+   * changed. Its version is a time of day, so it may be the higher.
    */
-  private static boolean isStray(Topology offered, Topology known) {
+  private boolean mayBeStray(Topology offered, Topology known) {
     List<String> members = known.ledger().members();
     return !members.isEmpty()
+        && offered.term() != termOfSeveral
         && offered.ledger().members().size() <= 1
         && !offered.ledger().members().equals(members)
         && offered.epoch() <= known.epoch()
@@ -284,14 +288,28 @@ public final class Membership {
     boolean direct = known.relays().isEmpty() || poll % LEDGER_POLL_EVERY == 0;
     List<String> sources = direct ? withSeeds(known.ledgers(), poll) : known.relays();
     Topology base = known.topology();
-    learn(
+    Topology offered =
         network
             .call(
                 sources.get(Math.floorMod(poll, sources.size())),
                 new RoutingCalls.AwaitChange(base == null ? new Position(-1, 0) : base.position()),
                 POLL_TIMEOUT_MS)
             .await()
-            .applyTo(base));
+            .applyTo(base);
+    if (base != null && mayBeStray(offered, base)) {
+      askWhetherAlone(network, offered);
+    }
+    learn(offered);
+  }
+
+  /** In a fiber. Several founders that were restored together list no members either. */
+  private void askWhetherAlone(Network network, Topology offered) {
+    network
+        .canvass(ledgersIn(offered), new RoutingCalls.GetElection(), POLL_TIMEOUT_MS)
+        .values()
+        .stream()
+        .filter(it -> it.term() == offered.term() && it.members() > 1)
+        .forEach(it -> termOfSeveral = it.term());
   }
 
   /** Every member that this node knows of may have been replaced, while it was cut off. */

@@ -1,13 +1,17 @@
 package winnow.runtime;
 
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import winnow.model.Lineage;
 import winnow.model.Member;
+import winnow.model.Position;
 import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Request;
@@ -47,6 +51,9 @@ public final class Addressing {
   private volatile @Nullable Envelope callerWithMoreMembers;
   private volatile Map<String, String> namesByAddress = Map.of();
 
+  /** The addresses of the nodes that are no ledger nodes. */
+  private volatile Set<String> ofOtherRoles = Set.of();
+
   public void introduce(String ownName, int members) {
     name = ownName;
     ledgerMembers = members;
@@ -68,10 +75,30 @@ public final class Addressing {
         : ledgerMembers;
   }
 
-  /** So a founder that leads by itself on an old disk refuses all who know better. */
-  private int statedCount(Topology topology) {
-    Topology.Ledger ledger = topology.ledger();
-    return ignoresCount || ledger.members().isEmpty() ? countOfFounders() : ledger.members().size();
+  /**
+   * So a founder that leads by itself on an old disk refuses all who know better. If it has handed
+   * over to one other member, it is counted beside that one.
+   */
+  private int statedCount(Topology topology, String callee) {
+    List<String> members = topology.ledger().members();
+    if (members.isEmpty()) {
+      return countOfFounders();
+    }
+    if (members.size() == 1 && !members.contains(callee) && !ofOtherRoles.contains(callee)) {
+      return 2;
+    }
+    return ignoresCount ? 0 : members.size();
+  }
+
+  /**
+   * Whether several founders were restored, and the caller is still in the history that they lost.
+   * It counts the members of that history until it gets their topology.
+   */
+  private boolean outlivedARestore(Envelope caller) {
+    Topology topology = known;
+    return ledgerMembers > 1
+        && topology != null
+        && topology.contradicts(new Position(caller.version(), caller.term().id()));
   }
 
   public void join(long founded) {
@@ -97,8 +124,12 @@ public final class Addressing {
     clusterVersion.learn(topology.clusterVersion());
     Map<String, String> names = new HashMap<>();
     Map<String, String> namesUp = new HashMap<>();
+    Set<String> others = new HashSet<>();
     for (Topology.Node node : topology.nodes()) {
       Member member = node.member();
+      if (member.role() != Role.LEDGER) {
+        others.add(member.address());
+      }
       if (member.role() == Role.STORE || member.role() == Role.COLLECTOR) {
         names.putIfAbsent(member.address(), member.name());
         if (node.up()) {
@@ -109,6 +140,7 @@ public final class Addressing {
     }
     names.putAll(namesUp);
     database = topology.founded();
+    ofOtherRoles = others;
     known = topology;
     namesByAddress = names;
   }
@@ -133,7 +165,7 @@ public final class Addressing {
         : new Envelope(
             database,
             topology.epoch(),
-            statedCount(topology),
+            statedCount(topology, address),
             node,
             topology.lineage().newest(),
             topology.version());
@@ -163,7 +195,7 @@ public final class Addressing {
         && envelope.version() > callerWithMoreMembers().map(Envelope::version).orElse(0L)) {
       callerWithMoreMembers = envelope;
     }
-    if (differ(envelope.ledgerMembers(), countOfFounders())) {
+    if (differ(envelope.ledgerMembers(), countOfFounders()) && !outlivedARestore(envelope)) {
       throw new Unavailable(
           "%s was given a list of %d ledger members, and its caller one of %d; correct --ledgers"
               .formatted(name, ledgerMembers, envelope.ledgerMembers()));

@@ -62,6 +62,7 @@ import winnow.model.message.SweepStep;
 import winnow.model.message.TokenCalls;
 import winnow.model.message.UndoCalls;
 import winnow.replica.Peers;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Addressing;
 import winnow.runtime.Consensus;
 import winnow.runtime.Host;
@@ -152,6 +153,10 @@ public final class Leader {
     router.serve(BuildCalls.GetBuild.class, (it, request) -> it.submissions.build(request));
     router.serve(LedgerCalls.MarkWholeIndex.class, (it, _) -> it.submissions.markWholeIndex());
     router.serveAnyone(LedgerCalls.Heartbeats.class, Leader::hear);
+    router.serveAnyone(
+        RoutingCalls.GetElection.class,
+        (it, _) ->
+            new RoutingCalls.Election(it.state.topology().term(), it.members.present().size()));
     router.serve(LedgerCalls.Verify.class, (it, request) -> it.histories.verify(request));
     router.serve(LimitCalls.GetTerms.class, (it, request) -> it.approvals.terms(request));
     router.serve(LimitCalls.Ask.class, (it, request) -> it.approvals.ask(request));
@@ -380,6 +385,7 @@ public final class Leader {
         });
     every(Heartbeat.INTERVAL_MS, controller::place);
     every(Heartbeat.INTERVAL_MS, members::step);
+    every(MemberChanges.CALL_EVERY_MS, () -> members.callFormerMembers(host.network(loop)));
     every(CUT_EVERY_MS, detaches::measureGoneBytes);
     every(CUT_EVERY_MS, controller::cut);
     every(CUT_EVERY_MS, admission.horizon()::advanceIfStuck);

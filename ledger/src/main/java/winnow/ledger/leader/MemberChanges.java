@@ -12,7 +12,9 @@ import winnow.model.Role;
 import winnow.model.Topology;
 import winnow.model.message.Order;
 import winnow.replica.Peers;
+import winnow.replica.routing.RoutingCalls;
 import winnow.runtime.Consensus;
+import winnow.runtime.Network;
 import winnow.runtime.Unavailable;
 
 /**
@@ -22,6 +24,9 @@ import winnow.runtime.Unavailable;
 final class MemberChanges {
   private static final Logger LOG = LoggerFactory.getLogger(MemberChanges.class);
   private static final int MOST_MEMBERS = 7;
+
+  /** A lone member listens for a second before it leads. */
+  static final long CALL_EVERY_MS = 400;
 
   private final Consensus consensus;
   private final LedgerState state;
@@ -76,7 +81,36 @@ final class MemberChanges {
   void want(List<String> list) {
     Topology topology = state.topology();
     lastFailure = "";
-    controller.append(topology.withLedger(new Topology.Ledger(topology.ledger().members(), list)));
+    controller.append(
+        topology.withLedger(new Topology.Ledger(topology.ledger().members(), list, onceAlone())));
+  }
+
+  /** Newest first. */
+  private List<String> onceAlone() {
+    List<String> earlier = state.topology().ledger().onceAlone();
+    return present().size() > 1 || state.topology().clusterVersion() < 7
+        ? earlier
+        : Stream.concat(present().stream(), earlier.stream())
+            .distinct()
+            .limit(MOST_MEMBERS)
+            .toList();
+  }
+
+  /**
+   * A machine that was the only member may come back from a snapshot, and know of no node that is
+   * newer. Any call tells it that it must not serve, so the answers do not matter.
+   */
+  void callFormerMembers(Network network) {
+    Topology topology = state.topology();
+    if (topology.ledger().members().isEmpty()) {
+      return;
+    }
+    // Before cluster version 7, only the node's entry remembers it, until that is forgotten.
+    Stream<String> nodes = topology.nodes(Role.LEDGER).stream().map(it -> it.member().address());
+    Stream.concat(topology.ledger().onceAlone().stream(), nodes)
+        .distinct()
+        .filter(address -> !present().contains(address))
+        .forEach(address -> network.call(address, new RoutingCalls.GetMembers(), CALL_EVERY_MS));
   }
 
   /** In words, the change that is under way. */
@@ -101,7 +135,8 @@ final class MemberChanges {
     }
     if (!published.equals(topology.ledger().members()) || areSame(wanted, present())) {
       List<String> left = areSame(wanted, present()) ? List.of() : wanted;
-      controller.append(topology.withLedger(new Topology.Ledger(published, left)));
+      controller.append(
+          topology.withLedger(new Topology.Ledger(published, left, topology.ledger().onceAlone())));
     } else if (!wanted.isEmpty()) {
       changeTo(wanted);
     }

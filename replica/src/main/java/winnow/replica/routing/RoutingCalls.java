@@ -42,6 +42,14 @@ public final class RoutingCalls {
   /** {@code members} is empty unless the node has heard of a change since it started. */
   public record KnownLedger(List<String> members, Position position) {}
 
+  /** Asks the ledger's leader among how many it leads. A topology does not count the founders. */
+  @Dispensable
+  @RequestId(value = 0x4be19c7a52d0f836L, cost = Cost.PROMPT)
+  public record GetElection() implements Request<Election> {}
+
+  /** {@code term} is the id that the leader's topologies have. */
+  public record Election(long term, int members) {}
+
   /** Asks a node how far its copy got, whether or not it serves. */
   @RequestId(value = 0xdeb06d56a5be07f1L, cost = Cost.PROMPT)
   public record Locate(int partition) implements Request<Location> {}

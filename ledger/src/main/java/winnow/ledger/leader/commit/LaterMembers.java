@@ -79,8 +79,9 @@ public final class LaterMembers {
   private Optional<String> objectionOfACaller() {
     return addressing
         .callerWithMoreMembers()
+        .filter(it -> it.database() == state.topology().founded())
         .filter(it -> !electedByOthers && isLost(new Position(it.version(), it.term().id())))
-        .map(it -> "a node that has called knows of " + it.ledgerMembers() + " members");
+        .map(_ -> "a node that has called knows of other members");
   }
 
   private boolean isLost(Position position) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.gateway.Database;
@@ -131,6 +132,38 @@ class OldLedgerStoriesTest {
   }
 
   @Test
+  void norIfItHasHandedOverToOneOtherMember() {
+    begin(1);
+    Topology known = story.oracle.topology().orElseThrow();
+    rewind.copyLedger("store-1", "store-2", "store-3");
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    runKnowing("added-later", known, List.of("ledger-2"));
+    rewind.startEveryNode();
+    story.world.runFor(5_000);
+
+    Promise<Long> commit = rewind.begin(OldLedgerStoriesTest::writeTheRoot);
+    story.world.runFor(30_000);
+
+    assertThat(commit.isDone()).as("the commit was answered").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ledger-1,ledger-2,ledger-4", "ledger-1,ledger-2,ledger-3,ledger-4"})
+  void aRunningNodeFollowsFoundersThatAreRestoredFromBeforeAChangeOfMembers(String changed) {
+    begin(3);
+    Topology known = story.oracle.topology().orElseThrow();
+    rewind.copyLedger();
+    rewind.loseLedger();
+    Membership running = runKnowing("running", known, List.of(changed.split(",")));
+
+    story.fleet.nodes(Role.LEDGER).forEach(Node::startAsRestored);
+    story.world.runFor(30_000);
+
+    assertThat(running.ledgers()).containsExactly("ledger-1", "ledger-2", "ledger-3");
+  }
+
+  @Test
   void aStoreKeepsLaterCommitsThoughAnOldLedgerGivesItNoPartition() {
     story = new Story(1, new Layout(1, 0, 1, 1, 1, 2, 600_000, CollectorTuning.STANDARD));
     rewind = new Rewind(story);
@@ -166,16 +199,21 @@ class OldLedgerStoriesTest {
     assertThat(Generation.all(added.machine().disk(), 0)).isNotEmpty();
   }
 
-  /** The simulated ledger cannot grow, so the node is told what it would then have heard. */
   private Membership runKnowingThreeMembers(String address, Topology before) {
-    String founder = story.fleet.nodes(Role.LEDGER).getFirst().machine().address();
-    var peers = new Peers(new Member(address, Role.COLLECTOR, address, ""), List.of(founder));
+    return runKnowing(address, before, List.of("ledger-1", "ledger-2", "ledger-3"));
+  }
+
+  /** The simulated ledger cannot change, so the node is told what it would then have heard. */
+  private Membership runKnowing(String address, Topology before, List<String> members) {
+    List<String> founders =
+        story.fleet.nodes(Role.LEDGER).stream().map(node -> node.machine().address()).toList();
+    var peers = new Peers(new Member(address, Role.COLLECTOR, address, ""), founders);
     long tid = story.oracle.position();
     Membership membership = new Membership(story.world.host(address), peers);
     membership.learn(
         before
             .withTerm(new Lineage.Term(7, tid))
-            .withLedger(new Topology.Ledger(List.of(founder, "ledger-2", "ledger-3"), List.of()))
+            .withLedger(new Topology.Ledger(members, List.of(), List.of()))
             .withVersion(tid + 1));
     return membership;
   }
