@@ -35,7 +35,6 @@ class JudgeCallsCostTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void soDoThoseThatRestOnTheArchive() {
     assertThat(callsForAnArchive(true)).isBetween(1L, 2L * COUNT);
   }
@@ -46,7 +45,6 @@ class JudgeCallsCostTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void soDoThoseWithOnlyInnerParentPointers() {
     assertThat(callsForDocuments(false)).isBetween(1L, 2L * COUNT);
   }

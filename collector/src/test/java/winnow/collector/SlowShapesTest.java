@@ -341,9 +341,8 @@ class SlowShapesTest {
     assertThat(scene.counter("sweeps_executed")).isLessThan(folders.length / 10);
   }
 
-  /** With so few candidates a sweep, the judge confirms its shared objects four at a time. */
+  /** With so few candidates a sweep, the judge could confirm only four shared objects at a time. */
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void aHistoryThatIsTooLargeForASift() {
     begin(new CollectorTuning(64, 256, 4, 16_384, 50_000, 32_768, 131_072, 16_384, 2 << 20));
 

@@ -131,7 +131,8 @@ public final class Analyser {
                   own,
                   revived.getOrDefault(partition, new IdSet()),
                   lines.getOrDefault(partition, List.of()),
-                  verdict.ofBuild().shareOf(partition, partitions))));
+                  verdict.ofBuild().shareOf(partition, partitions),
+                  verdict.raises())));
     }
   }
 

@@ -275,7 +275,7 @@ public final class Marks {
     }
     revive(draft.revived());
     revive(verdict.revived());
-    verdict.lines().forEach(line -> seat(line, verdict.attempt() == 0));
+    verdict.lines().forEach(line -> seat(line, verdict.mayRaise()));
 
     Map<Long, List<Detach.Group>> groups = groupsByCommit(verdict.orphans());
     Map<Long, Found> found = new HashMap<>();

@@ -5,6 +5,7 @@ import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.Raises;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.codec.Tag;
@@ -248,6 +249,10 @@ final class JudgeCalls {
       implements Request<Unseated> {}
 
   record Unseated(IdSet ids) {}
+
+  /** Has a copy find {@link Raises} for the judge, for objects in any partitions. */
+  @RequestId(value = 0x8d3b61f7c2a90e54L, cost = Cost.PACED)
+  record FindRaises(int partition, Viewpoint view, IdSet ids) implements Request<Raises.Found> {}
 
   record Fallen(IdSet ids) {}
 }

@@ -20,6 +20,7 @@ import winnow.collector.index.trash.Drafts;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
+import winnow.collector.search.Raises;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -72,6 +73,10 @@ public final class JudgeService {
             new JudgeCalls.Unseated(
                 new SupportCheck(replica, copies.forOneSweep(), ask.view(), ask.trust())
                     .unseatedAmong(ask.ids())));
+    network.serve(
+        JudgeCalls.FindRaises.class,
+        partition,
+        ask -> Raises.find(copies.forOneSweep(), index.limits(), ask.view(), ask.ids()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package winnow.collector.judge;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +21,6 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
 import winnow.replica.Replica;
 import winnow.runtime.Promise;
-import winnow.runtime.Unavailable;
 
 /**
  * Judges the next commit by itself, however much it detaches or links again. It holds only bitmaps,
@@ -30,24 +30,39 @@ import winnow.runtime.Unavailable;
  * later finds. So what it finds is logged as pieces, which hides it from later searches, and every
  * object that it referred to is checked for an unmarked support. That repeats until all have one.
  *
+ * <p>Where many objects have lost their supports, it climbs only from a sample. If some of that is
+ * dead, the workers search below all the others together. If none is, the others are {@link
+ * Reseating reseated}. The sample doubles each time, so what neither can decide is climbed in the
+ * end.
+ *
  * <p>A failed call is repeated alone. The workers keep what they have walked until the verdict is
  * logged, so the next attempt, by this judge or another, adopts that and reads only the rest.
  */
 final class LargeCommit {
-  /** With more objects in doubt, several are searched from together, and one stands for them. */
+  /** With more objects in doubt, all are searched from together, and one stands for them. */
   private static final int MOST_TOPS = 256;
 
-  private static final int FEW_GROUPS = 4;
+  /** The first sample is this fraction of a batch of climbs. */
+  private static final int SAMPLES_A_BATCH = 256;
+
+  /** A search below many objects may read so many times the rows that their sample promises. */
+  private static final int MARGIN = 4;
+
+  private static final int RAISES_SINCE = 7;
+  private static final int MOST_DOUBLINGS = 20;
   private static final long NO_TOP = -1;
 
   /**
    * Objects that are searched from together.
    *
+   * @param unseated those that are known to have lost their supports
    * @param doubtful those whose supports have yet to be checked
    * @param border what the orphans of its last search refer to. Only their fall can unseat these
    * @param found those orphans, until they are logged
+   * @param searches how many it has had
    */
-  private record Group(long top, IdSet doubtful, IdSet border, IdSet found) {}
+  private record Group(
+      long top, IdSet unseated, IdSet doubtful, IdSet border, IdSet found, int searches) {}
 
   private final SearchContext base;
   private final Replica replica;
@@ -68,7 +83,7 @@ final class LargeCommit {
     replica = context.replica();
     tid = context.view().lens().asOf();
     attempt = verdicts.newName();
-    ranks = new LineLog(verdicts, attempt);
+    ranks = new LineLog(verdicts, attempt, context.limits().paging().recordIds());
     base = context.loggingTo(ranks);
     pieces = new PieceLog(base);
   }
@@ -147,20 +162,9 @@ final class LargeCommit {
 
   /** With parent pointers, a climb from inside a set takes all of it. Its top ranks lowest. */
   private List<IdSet> lowestFirst(IdSet ids) {
-    if (ids.size() <= MOST_TOPS) {
-      return Search.byRank(living(), ids).stream().map(IdSet::of).toList();
-    }
-    List<IdSet> groups = new ArrayList<>();
-    // Each group costs several round trips, one after another.
-    int each =
-        (int)
-            Math.max(
-                Math.ceilDiv(ids.size(), MOST_TOPS),
-                Math.min(Math.ceilDiv(ids.size(), FEW_GROUPS), base.limits().confirmRows()));
-    while (!ids.isEmpty()) {
-      groups.add(ids.take(each));
-    }
-    return groups;
+    return ids.size() <= MOST_TOPS
+        ? Search.byRank(living(), ids).stream().map(IdSet::of).toList()
+        : List.of(ids);
   }
 
   private void settle(IdSet ids) {
@@ -170,7 +174,8 @@ final class LargeCommit {
   /** Marks those of the objects that are orphans, with all that falls with them. */
   private void settleEach(List<IdSet> groups) {
     Deque<Group> waiting = new ArrayDeque<>();
-    groups.forEach(ids -> waiting.add(new Group(NO_TOP, ids, new IdSet(), new IdSet())));
+    groups.forEach(
+        ids -> waiting.add(new Group(NO_TOP, new IdSet(), ids, new IdSet(), new IdSet(), 0)));
     while (!waiting.isEmpty()) {
       List<Group> searched = searchSome(waiting);
       ranks.flush();
@@ -189,10 +194,15 @@ final class LargeCommit {
       Group next = waiting.remove();
       IdSet doubtful = unseated(next.doubtful().without(unlogged), Trust.NONE);
       doubtful.addAll(unseated(next.border().without(unlogged), Trust.ALL_BUT_THE_PIECES));
+      doubtful.addAll(next.unseated().without(unlogged));
       if (!doubtful.isEmpty()) {
-        Group group = search(next.top(), doubtful, unlogged);
+        Group group = search(next, doubtful, unlogged);
         searched.add(group);
-        held += group.found().size() + group.doubtful().size() + group.border().size();
+        held +=
+            group.found().size()
+                + group.unseated().size()
+                + group.doubtful().size()
+                + group.border().size();
         if (held < base.limits().quickRows()) {
           unlogged.addAll(group.found());
         }
@@ -201,19 +211,49 @@ final class LargeCommit {
     return searched;
   }
 
-  private Group search(long top, IdSet doubtful, IdSet unlogged) {
+  private Group search(Group group, IdSet doubtful, IdSet unlogged) {
     Search search = new Search(living(), unlogged, pieces.fingerprint());
     searching = search;
-    if (!run(search, () -> search.decide(doubtful))) {
-      throw new Unavailable("the search of commit " + tid + " met an object with no index row");
+    int growth = 1 << Math.min(group.searches(), MOST_DOUBLINGS);
+    IdSet undecided = run(search, () -> findDead(search, doubtful, growth));
+    IdSet reseated = new IdSet();
+    if (!undecided.isEmpty() && search.members().isEmpty() && mayRaise()) {
+      ranks.flush();
+      reseated = Reseating.run(living(), ranks, undecided);
     }
     // A copy of 50 million scattered ids would take over 100 MB.
-    IdSet border = search.border();
+    IdSet unseated = search.unseated();
+    IdSet border = search.border().without(unseated);
     IdSet found = unlogged.isEmpty() ? search.members() : search.members().without(unlogged);
-    long named = top == NO_TOP ? found.and(doubtful).next(0) : top;
+    long named = group.top() == NO_TOP ? found.and(doubtful).next(0) : group.top();
     searching = null;
     lost.addAll(found);
-    return new Group(named, doubtful.without(found), border, found);
+    return new Group(
+        named,
+        unseated,
+        doubtful.without(found).without(reseated),
+        border,
+        found,
+        group.searches() + 1);
+  }
+
+  /** Returns the objects from which it has not climbed. */
+  private IdSet findDead(Search search, IdSet unseated, int growth) {
+    int climbs = growth * Math.ceilDiv(base.limits().sweepCandidates(), SAMPLES_A_BATCH);
+    Search.Sample sample = search.decideSome(unseated, climbs);
+    if (sample.deadEach() > 0 && !sample.undecided().isEmpty()) {
+      // A larger set spreads by itself, and says little of the others.
+      long each = Math.min(sample.deadEach(), base.limits().spreading().rows());
+      ranks.flush();
+      search.fall(
+          sample.undecided(),
+          LongMath.saturatedMultiply(each * sample.undecided().size(), (long) MARGIN * growth));
+    }
+    return sample.undecided();
+  }
+
+  private boolean mayRaise() {
+    return replica.cluster().topology().clusterVersion() >= RAISES_SINCE;
   }
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */
@@ -241,7 +281,21 @@ final class LargeCommit {
   }
 
   private IdSet unseated(IdSet ids, Trust trust) {
-    return SharedSupportCheck.unseatedAmong(living(), ids, trust);
+    SearchContext living = living();
+    var check = new SupportCheck(replica, base.copies(), living.view(), trust);
+    IdSet unseated = new IdSet();
+    new Portions<>(
+            living,
+            base.limits().condemnIds(),
+            some -> new JudgeCalls.Unseated(check.unseatedAmong(some)),
+            (to, some) -> new JudgeCalls.FindUnseated(to, living.view(), some, trust))
+        .run(
+            ids,
+            reply -> {
+              unseated.addAll(reply.ids());
+              return new IdSet();
+            });
+    return unseated;
   }
 
   private IdSet unmarkedAmong(IdSet ids) {

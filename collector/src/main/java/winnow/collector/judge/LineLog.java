@@ -10,18 +10,24 @@ import winnow.model.log.CollectorRecord;
  * Logs the new ranks of one attempt at a large commit, in order. A few lines wait for more, since a
  * record costs more than climbing their paths again.
  *
- * <p>Meanwhile a search reads the old ranks. That is harmless: in an attempt ranks only fall, so a
- * support that looked low enough is low enough.
+ * <p>Meanwhile a search reads the old ranks. That is harmless: a search only lowers ranks, so a
+ * support that looked low enough is low enough. No search runs while raises wait.
  */
 final class LineLog implements RankLog {
   private static final int PARTS_OF_A_RECORD = 16;
 
+  /** The judge waits for each record, and there may be a million raises. */
+  private static final int RECORDS_OF_RAISES_AS_ONE = 8;
+
   private final Verdicts verdicts;
+  private final int recordIds;
   private final long attempt;
   private final List<CollectorRecord.Lowered> waiting = new ArrayList<>();
+  private boolean raises;
   private long logged;
 
-  LineLog(Verdicts verdicts, long attempt) {
+  LineLog(Verdicts verdicts, long attempt, int recordIds) {
+    this.recordIds = recordIds;
     this.verdicts = verdicts;
     this.attempt = attempt;
   }
@@ -33,7 +39,16 @@ final class LineLog implements RankLog {
   @Override
   public void submit(SearchContext context, List<CollectorRecord.Lowered> lines, long due) {
     waiting.addAll(lines);
-    if (waiting.size() >= context.limits().paging().recordIds() / PARTS_OF_A_RECORD) {
+    if (waiting.size() >= recordIds / PARTS_OF_A_RECORD) {
+      flush();
+    }
+  }
+
+  /** In a fiber, between two calls of {@link #flush}. These lines go into one record. */
+  void raise(List<CollectorRecord.Lowered> lines) {
+    raises = true;
+    waiting.addAll(lines);
+    if (waiting.size() >= RECORDS_OF_RAISES_AS_ONE * recordIds) {
       flush();
     }
   }
@@ -41,7 +56,12 @@ final class LineLog implements RankLog {
   /** In a fiber: returns once this copy has applied every line. */
   void flush() {
     if (!waiting.isEmpty()) {
-      verdicts.addLines(attempt, List.copyOf(waiting));
+      if (raises) {
+        verdicts.addRaises(attempt, List.copyOf(waiting));
+      } else {
+        verdicts.addLines(attempt, List.copyOf(waiting));
+      }
+      raises = false;
       logged += waiting.size();
       waiting.clear();
     }

@@ -72,6 +72,22 @@ final class Verdicts {
     addWithoutCommits(last.advanced(newName(), last.through(), last.reachable()), attempt, lines);
   }
 
+  /** Like {@link #addLines}, for lines that may raise ranks. It needs cluster version 7. */
+  void addRaises(long attempt, List<CollectorRecord.Lowered> lines) {
+    Judged same = last.advanced(newName(), last.through(), last.reachable());
+    add(
+        new JudgeRecord.Verdict(
+            last.name(),
+            same,
+            attempt,
+            List.of(),
+            List.of(),
+            new IdSet(),
+            lines,
+            JudgeRecord.OfBuild.NONE,
+            true));
+  }
+
   /** In a fiber: logs pins, and judges no further commit. It drops all pieces. */
   void addPins(List<JudgeRecord.Pin> pins) {
     setPins(Stream.concat(last.standingPins().stream(), pins.stream()).toList());

@@ -12,7 +12,8 @@ import winnow.runtime.Unavailable;
  *
  * <p>Partitions take the referents that only dead objects refer to. One with other referrers is
  * confirmed before anything below it is read, and only if its hint died, so that the living are
- * hardly touched. What is left out is queued when its dead referrers are released.
+ * hardly touched. What is left out is queued when its dead referrers are released. The judge finds
+ * it in the border, and where there is much, decides it all together.
  */
 final class Extend {
   static final long UNBOUNDED = Long.MAX_VALUE;
@@ -161,6 +162,15 @@ final class Extend {
     }
     shared = others;
     likelyDead.removeAll(findings.anchored);
+    long many = Math.max(findings.mostClimbs, context.limits().sweepCandidates());
+    if (likelyDead.size() > many) {
+      climb(likelyDead.next(0)); // They may be one component.
+      likelyDead.removeAll(findings.members);
+    }
+    if (likelyDead.size() > many) {
+      findings.unseated.addAll(likelyDead);
+      return true;
+    }
     while (!likelyDead.isEmpty() && isWorthConfirming()) {
       long before = findings.members.size();
       IdSet batch = likelyDead.take(context.limits().sweepCandidates());
@@ -171,7 +181,12 @@ final class Extend {
       context.checkStillWanted();
       IdSet undecided = Confirm.referents(context, findings, batch);
       if (mostRows == UNBOUNDED) {
-        undecided.forEach(this::climb);
+        if (undecided.size() <= findings.mostClimbs) {
+          undecided.forEach(this::climb);
+        } else {
+          climb(undecided.next(0));
+          findings.unseated.addAll(undecided);
+        }
         likelyDead.removeAll(findings.members);
         likelyDead.removeAll(findings.anchored);
         vainlyConfirmed = findings.members.size() > before ? 0 : vainlyConfirmed + batch.size();

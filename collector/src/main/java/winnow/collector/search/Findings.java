@@ -29,10 +29,18 @@ final class Findings {
   /** For the judge: stands for the pieces that its lens shows. */
   long pieces;
 
+  /** For the judge: with more shared referents than this in doubt, Extend leaves them to it. */
+  long mostClimbs = Long.MAX_VALUE;
+
+  /** Those that it has left so. They have lost their supports. */
+  final IdSet unseated = new IdSet();
+
   /** Shared referents that a bounded Extend could not decide, and left to their release. */
   final IdSet leftOut = new IdSet();
 
-  /** For the judge: includes every referent of a member that it sees, and that is no member. */
+  /**
+   * For the judge: includes every object that it sees, that is no member, and that may rest on one.
+   */
   final IdSet border = new IdSet();
 
   /** How many objects the flood that is under way has visited. */

@@ -17,6 +17,7 @@ public final class Inbox {
 
   private final int partition;
   private final IdSet leads = new IdSet();
+  private final EdgeQueue edges;
   private IdSet fence = new IdSet();
 
   /** The ids from {@link #turn} on, and those below it, which wait for the next time round. */
@@ -28,6 +29,7 @@ public final class Inbox {
 
   public Inbox(int partition) {
     this.partition = partition;
+    edges = new EdgeQueue(partition);
   }
 
   /** Requests start small and grow, so that a flood that could end early does not run far past. */
@@ -40,6 +42,10 @@ public final class Inbox {
     ids.forEachWord((word, mask) -> (word * Long.SIZE < turn ? behind : ahead).addWord(word, mask));
   }
 
+  public void add(Edges more) {
+    edges.add(more);
+  }
+
   public void addLeads(IdSet ids) {
     leads.addAll(ids);
   }
@@ -49,7 +55,7 @@ public final class Inbox {
   }
 
   public long size() {
-    return leads.size() + ahead.size() + behind.size();
+    return leads.size() + ahead.size() + behind.size() + edges.size();
   }
 
   /** The next request. It must be {@link #answered} before another is taken. */
@@ -66,7 +72,16 @@ public final class Inbox {
     IdSet fenceOnce = fence;
     fence = new IdSet();
     return new SearchCalls.Follow(
-        partition, view, walker, along, trail, fenceOnce, leads.take(budget), ids, budget);
+        partition,
+        view,
+        walker,
+        along,
+        trail,
+        fenceOnce,
+        leads.take(budget),
+        ids,
+        edges.take(budget),
+        budget);
   }
 
   public void answered(SearchCalls.Followed reply) {
@@ -74,15 +89,17 @@ public final class Inbox {
     add(reply.left());
   }
 
-  void fence(IdSet ids) {
+  /** Before the first request. */
+  public void fence(IdSet ids) {
     fence = ids;
   }
 
   /** Removes and returns all that waits. */
-  IdSet drain() {
+  public IdSet drain() {
     IdSet all = leads.take(Integer.MAX_VALUE);
     all.addAll(ahead.take(Integer.MAX_VALUE));
     all.addAll(behind.take(Integer.MAX_VALUE));
+    edges.drainTo(all);
     turn = 0;
     return all;
   }

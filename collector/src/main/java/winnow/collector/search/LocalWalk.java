@@ -56,7 +56,9 @@ final class LocalWalk {
     this.request = request;
     this.trail = trail;
     budget = request.budget();
-    inOrder = request.along().maySpread() && request.ids().size() >= orderedIds;
+    inOrder =
+        (request.along().maySpread() || request.along().isOfAFall())
+            && request.ids().size() >= orderedIds;
   }
 
   SearchCalls.Followed run(VisitedSets trails) {
@@ -136,6 +138,8 @@ final class LocalWalk {
       case BELOW -> descendIfMayBeDead(id);
       case ABOVE -> climbUnlessAnchor(id);
       case REACHED -> descendIfShown(id);
+      case FENCED -> descendIfShownToFence(id);
+      case RESTING -> throw new IllegalArgumentException("that is a FallWalk");
       case REFERENTS -> descend(id, next::add);
       case PATHS -> descendWithinFence(id);
       case MEMBERS -> descendIfMember(id);
@@ -227,6 +231,23 @@ final class LocalWalk {
     if (row != null) {
       mark(id);
       reading.referents(row, row.referents().isWhole() ? this::stepDown : next::add);
+    }
+  }
+
+  /** The worker knows the fence too, and this partition's share is lost with its trail. */
+  private void descendIfShownToFence(long id) {
+    Row row = reading.living(id);
+    if (row != null) {
+      mark(id);
+      reading.referents(
+          row,
+          referent -> {
+            if (trail.fence().contains(referent)) {
+              stack.add(referent);
+            } else {
+              next.add(referent);
+            }
+          });
     }
   }
 

@@ -22,6 +22,19 @@ public final class Search {
   /** Once so many of its candidates have met claims, the rest are likely to. */
   private static final int MOST_PARKED = 3;
 
+  /** A random choice among millions is made among this many for each that it needs. */
+  private static final int SPACED_FOR_ONE = 4_096;
+
+  /** Climbs from up to so many times a sample's objects cost less than floods on the workers. */
+  private static final int CLIMBS_A_SAMPLE = 4;
+
+  /**
+   * What {@link #decideSome} has left.
+   *
+   * @param deadEach how many dead objects it found for each of the sample, on average
+   */
+  public record Sample(IdSet undecided, long deadEach) {}
+
   private final SearchContext context;
   private final Findings findings = new Findings();
 
@@ -75,11 +88,15 @@ public final class Search {
   }
 
   /**
-   * For the judge: includes every object that it sees, that a member refers to, and that is no
-   * member.
+   * For the judge: includes every object that it sees, that is no member, and that may rest on one.
    */
   public IdSet border() {
     return findings.border.without(findings.members);
+  }
+
+  /** For the judge: those of the border that it knows to have lost their supports. */
+  public IdSet unseated() {
+    return findings.unseated.without(findings.members);
   }
 
   /** About how many objects it has found, or is looking at. It may be called at any time. */
@@ -188,6 +205,36 @@ public final class Search {
   }
 
   /**
+   * For the judge: like {@link #decide}, but with a bounded number of climbs. If the objects need
+   * many more, it decides only a sample of them.
+   */
+  public Sample decideSome(IdSet unseated, int climbs) {
+    findings.mostClimbs = (long) CLIMBS_A_SAMPLE * climbs;
+    IdSet rest = unseated.copy();
+    if (rest.size() > findings.mostClimbs && rest.size() <= context.limits().sweepCandidates()) {
+      rest = confirmInBatches(rest);
+    }
+    IdSet sample =
+        rest.size() > findings.mostClimbs
+            ? takeAtRandom(rest, climbs)
+            : rest.take(Integer.MAX_VALUE);
+    long before = findings.members.size();
+    if (!decide(sample)) {
+      throw new Unavailable("the judge's search met an object with no index row");
+    }
+    long found = sample.intersects(findings.members) ? findings.members.size() - before : 0;
+    return new Sample(rest.without(findings.members), Math.ceilDiv(found, climbs));
+  }
+
+  /**
+   * For the judge: adds the dead that a {@link Fall} finds within about so many rows. The index
+   * must have every line that this search has found.
+   */
+  public void fall(IdSet unseated, long mostRows) {
+    Fall.run(context, findings, unseated, mostRows);
+  }
+
+  /**
    * Deep candidates mostly hang from the same long path. Once a climb has lowered that, the others
    * lie just below it, and can be confirmed together. So it climbs from one, then from two of those
    * that are left, and so on.
@@ -270,12 +317,26 @@ public final class Search {
 
   /** Ids often ascend along a path, and climbs in that order would all be too short to jump. */
   private static IdSet takeAtRandom(IdSet ids, int count) {
-    long[] all = ids.toArray();
+    long[] all = evenlySpaced(ids, (long) SPACED_FOR_ONE * count).toArray();
     LongArrays.unstableSort(
         all, (a, b) -> Long.compare(HashCommon.murmurHash3(a), HashCommon.murmurHash3(b)));
     IdSet taken = IdSet.of(Arrays.copyOf(all, Math.min(count, all.length)));
     ids.removeAll(taken);
     return taken;
+  }
+
+  /** At least so many of them, or all. */
+  private static IdSet evenlySpaced(IdSet ids, long count) {
+    long stride = Math.max(1, ids.size() / count);
+    IdSet some = new IdSet();
+    long[] seen = {0};
+    ids.forEach(
+        id -> {
+          if (seen[0]++ % stride == 0) {
+            some.add(id);
+          }
+        });
+    return some;
   }
 
   private IdSet confirmInBatches(IdSet candidates) {

@@ -58,6 +58,10 @@ public final class SearchCalls {
     ABOVE,
     /** All referents that the lens shows. */
     REACHED,
+    /** Referents that rest on their referrer, for a {@link Fall}. Only workers follow these. */
+    RESTING,
+    /** All referents inside the flood's fence that the lens shows. Only workers follow these. */
+    FENCED,
     /** One step, to all referents. */
     REFERENTS,
     /** All referents, each with its parent. A partition follows those inside the flood's fence. */
@@ -68,6 +72,11 @@ public final class SearchCalls {
     /** Whether two sweeps that meet on these edges are after the same set. */
     boolean isContested() {
       return this == HINTS || this == BELOW || this == ABOVE || maySpread();
+    }
+
+    /** Whether only workers run the flood. It never meets a reason to end early. */
+    public boolean isOfAFall() {
+      return this == RESTING || this == FENCED;
     }
 
     /** Whether the flood decides by itself where it goes, and so can be left to workers. */
@@ -86,6 +95,9 @@ public final class SearchCalls {
    */
   public record Walker(
       long sweep, int owner, long run, long startedAt, long horizon, Rank ceiling, boolean claims) {
+    /** For the judge's reads, which heed no claims. */
+    static final Walker NOBODY = new Walker(0, 0, 0, 0, 0, Rank.BOTTOM, false);
+
     /** A coordinator does not wait for the one that it has taken over from. */
     boolean goesBefore(Walker other) {
       if (owner == other.owner && run != other.run) {
@@ -101,6 +113,7 @@ public final class SearchCalls {
    *
    * @param trail from this partition's last reply to the flood, or 0
    * @param fence this partition's share of it, in the first request only
+   * @param edges in place of most ids, along {@link Along#RESTING}
    */
   @RequestId(value = 0x505b971597f0993eL, cost = Cost.PACED)
   public record Follow(
@@ -112,8 +125,13 @@ public final class SearchCalls {
       IdSet fence,
       IdSet leads,
       IdSet ids,
+      Edges edges,
       int budget)
-      implements Request<Followed> {}
+      implements Request<Followed> {
+    long size() {
+      return ids.size() + edges.count();
+    }
+  }
 
   /** Why a flood ended early. */
   public enum Halt {
@@ -141,16 +159,18 @@ public final class SearchCalls {
    *
    * @param keeper the object at which it ended. If it met a claim: whose it is
    * @param rank the keeper's, or the root's
-   * @param spared along orphans, for the judge: the referents that it looked at and did not take
+   * @param spared along orphans, for the judge: the referents that it looked at and did not take.
+   *     Along resting: those of them that may rest on their referrer
    * @param due the least due TID of those of {@code visited} that may be the lowest of a dead set
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name
    * @param aside toward the root: the other referents of {@code visited}. Along orphans: the
-   *     referrers that the partition took to be dead without knowing it
+   *     referrers that the partition took to be dead without knowing it. Along resting: all
+   *     referrers of {@code visited}
    * @param left those of the request that it did not get to, because others had too many references
    * @param pairs along orphans: an object that has several referrers or is in use, and its lead.
    *     Along paths: a referent and its parent, or twice an object whose referents are too many to
-   *     list. Above: twice an anchor
+   *     list. Above: twice an anchor. Along resting: a referent and its referrer
    */
   public record Followed(
       long trail,

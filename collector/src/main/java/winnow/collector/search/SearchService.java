@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import winnow.collector.index.Hints;
 import winnow.collector.index.Index;
 import winnow.collector.index.Links;
@@ -142,9 +143,13 @@ public final class SearchService {
   private SearchCalls.Followed follow(SearchCalls.Follow request) {
     Reading reading = new Reading(replica, index, request.view());
     int orderedIds = index.limits().spreading().orderedIds();
-    var walk = new LocalWalk(replica, reading, request, trails.open(request), orderedIds);
-    boolean isLong = request.view().background() && request.ids().size() >= orderedIds;
-    return isLong ? index.searchCache().during(() -> walk.run(trails)) : walk.run(trails);
+    VisitedSets.Open trail = trails.open(request);
+    Supplier<SearchCalls.Followed> walk =
+        request.along() == SearchCalls.Along.RESTING
+            ? new FallWalk(replica, index.limits(), reading, request, trail)::run
+            : () -> new LocalWalk(replica, reading, request, trail, orderedIds).run(trails);
+    boolean isLong = request.view().background() && request.size() >= orderedIds;
+    return isLong ? index.searchCache().during(walk) : walk.get();
   }
 
   private SearchCalls.Group group(SearchCalls.GetGroup request) {

@@ -32,6 +32,7 @@ public sealed interface JudgeRecord extends CollectorRecord {
    * @param orphans those that are still detached after its last commit
    * @param revived objects that had a mark, and were reachable again at some commit in it
    * @param lines new ranks and supports. In an attempt, one that would raise a rank is ignored
+   * @param raises whether an attempt's lines may raise ranks all the same
    */
   @Tag(35)
   record Verdict(
@@ -42,8 +43,21 @@ public sealed interface JudgeRecord extends CollectorRecord {
       List<Orphans> orphans,
       IdSet revived,
       List<Lowered> lines,
-      @Since(5) OfBuild ofBuild)
+      @Since(5) OfBuild ofBuild,
+      @Since(7) boolean raises)
       implements JudgeRecord {
+    public Verdict(
+        long after,
+        Judged result,
+        long attempt,
+        List<Size> sizes,
+        List<Orphans> orphans,
+        IdSet revived,
+        List<Lowered> lines,
+        OfBuild ofBuild) {
+      this(after, result, attempt, sizes, orphans, revived, lines, ofBuild, false);
+    }
+
     public Verdict(
         long after,
         Judged result,
@@ -61,6 +75,11 @@ public sealed interface JudgeRecord extends CollectorRecord {
      */
     public boolean marksOverflow() {
       return result.through() == 0 && !sizes.isEmpty();
+    }
+
+    /** Whether a line counts even if it raises a rank. */
+    public boolean mayRaise() {
+      return attempt == 0 || raises;
     }
 
     /** About how many objects and commits it names. */

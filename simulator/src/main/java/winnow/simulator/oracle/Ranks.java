@@ -83,7 +83,7 @@ final class Ranks {
 
   void follow(JudgeRecord.Verdict verdict) {
     for (CollectorRecord.Lowered line : verdict.lines()) {
-      if (verdict.attempt() == 0 || line.rank().isBelow(rankOf(line.id()))) {
+      if (verdict.attempt() == 0 || verdict.raises() || line.rank().isBelow(rankOf(line.id()))) {
         ranks.put(line.id(), line.rank());
       }
     }

@@ -178,7 +178,7 @@ final class JudgeMutants {
           new Told(
               new Mutant(
                   "lines_only_fall",
-                  swap(MARKS, "seat(line, verdict.attempt() == 0)", "seat(line, true)")),
+                  swap(MARKS, "seat(line, verdict.mayRaise())", "seat(line, true)")),
               "sweep.RankStoriesTest",
               "twoClimbsOfALargeCommitLeaveTheirSharedPathAtTheLowerRank",
               "support of lower rank"),

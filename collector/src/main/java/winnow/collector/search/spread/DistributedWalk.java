@@ -70,6 +70,10 @@ public final class DistributedWalk {
 
   private final IdSet jumps = new IdSet();
 
+  /** For a flood that only workers run: it is cut short after about so many rows. */
+  private long mostRows = Long.MAX_VALUE;
+
+  private boolean cutShort;
   private boolean surveys;
   private Plan plan;
   private boolean planConfirmed;
@@ -82,7 +86,7 @@ public final class DistributedWalk {
    * In a fiber: takes over the flood that an earlier sweep began from the same ids, or else enlists
    * workers. {@link #dismiss} must follow.
    *
-   * @param dead objects whose referrers are all among them
+   * @param dead objects whose referrers are all among them, or else the fence
    * @param pieces stands for the pieces that the lens shows, whichever attempt logged them
    * @param mayJump false to begin anew, and to visit each link of a chain only after the one before
    */
@@ -100,7 +104,7 @@ public final class DistributedWalk {
     this.mayJump = mayJump;
     joiner = new Joiner(context.limits().mostShared());
     loop = context.replica().loop();
-    workerGroup = new WorkerGroup(context);
+    workerGroup = new WorkerGroup(context, along == Along.FENCED);
     losses = new WorkerLosses(context);
     Lens lens = new Lens(context.view().lens().side(), context.view().lens().asOf(), pieces);
     var name = new Plan.Name(context.replica().partition(), along, lens, from.next(0), from.size());
@@ -115,9 +119,7 @@ public final class DistributedWalk {
     Plan first =
         left.orElseGet(
             () -> {
-              var workers =
-                  workerGroup.enlist(
-                      workerGroup.allPartitions(), along == Along.REFERRERS ? dead : new IdSet());
+              var workers = workerGroup.enlist(workerGroup.allPartitions(), givenToWorkers(along));
               return new Plan(
                   name,
                   context.view().position(),
@@ -132,6 +134,24 @@ public final class DistributedWalk {
     seeds.follow(plan);
     seeds.add(new IdSet(), from, new IdSet());
     context.replica().counters().get(adopted ? "searches_resumed" : "searches_spread").increment();
+  }
+
+  /** In a fiber: a flood along {@link Along#RESTING} that is cut short after about so many rows. */
+  public static DistributedWalk downTheSupports(SearchContext context, IdSet from, long mostRows) {
+    var flood =
+        new DistributedWalk(context, Along.RESTING, from, new IdSet(), 0, new ScanPermit(), false);
+    flood.mostRows = mostRows;
+    return flood;
+  }
+
+  /** In a fiber: a flood along {@link Along#FENCED}. The fence must include its starts. */
+  public static DistributedWalk within(SearchContext context, IdSet from, IdSet fence) {
+    return new DistributedWalk(context, Along.FENCED, from, fence, 0, new ScanPermit(), false);
+  }
+
+  /** Whether one of those two has left something out. Neither can jump, so a long chain does it. */
+  public boolean wasCutShort() {
+    return cutShort;
   }
 
   /** The position from which its rows were read. A later use may have gone unseen. */
@@ -228,7 +248,8 @@ public final class DistributedWalk {
     List<Plan> news = planConfirmed ? List.of() : List.of(plan);
     List<Promise<Report>> replies = new ArrayList<>();
     for (Plan.Contact worker : plan.workers()) {
-      var request = new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys);
+      var request =
+          new SpreadCalls.Poll(worker.host(), worker.id(), news, mostWaiting, surveys, cutShort);
       replies.add(workerGroup.fork(() -> workerGroup.call(worker.address(), request)));
     }
     Map<Plan.Contact, Report> answers = new LinkedHashMap<>();
@@ -253,6 +274,7 @@ public final class DistributedWalk {
     }
     IdSet lost = losses.among(plan.workers(), gone, answers, seeds.unreachable());
     jumpAlongChains(reports);
+    cutShort |= plan.name().along().isOfAFall() && hasGoneTooFar(reports);
     mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
     plan.workers().stream()
         .filter(worker -> lost.contains(worker.id()))
@@ -299,6 +321,12 @@ public final class DistributedWalk {
     return visited / NARROW / context.limits().spreading().sampleEvery() < depth;
   }
 
+  private boolean hasGoneTooFar(List<Report> reports) {
+    return !reports.stream().allMatch(Report::idle)
+        && (reports.stream().mapToLong(Report::visited).sum() > mostRows
+            || (depth > context.limits().spreading().roundTrips() && isNarrow(reports)));
+  }
+
   private void jumpAlongChains(List<Report> reports) {
     CollectorTuning.Spreading limits = context.limits().spreading();
     if (mayJump
@@ -332,7 +360,7 @@ public final class DistributedWalk {
       throw new Unavailable("the collectors keep losing their parts of a search");
     }
     context.replica().counters().get("search_shares_replaced").add(orphaned.size());
-    workers.addAll(workerGroup.enlist(orphaned, isUpward() ? dead : new IdSet()));
+    workers.addAll(workerGroup.enlist(orphaned, givenToWorkers(plan.name().along())));
     plan = plan.next(context.view(), context.walker(true), workers);
     seeds.follow(plan);
   }
@@ -367,6 +395,10 @@ public final class DistributedWalk {
       Arrays.stream(worker.partitions())
           .forEach(partition -> context.copies().noteAsked(partition, worker.address()));
     }
+  }
+
+  private IdSet givenToWorkers(Along along) {
+    return along == Along.REFERRERS || along == Along.FENCED ? dead : new IdSet();
   }
 
   private boolean isUpward() {

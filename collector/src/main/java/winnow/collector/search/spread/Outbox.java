@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.search.Edges;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.replica.Replica;
@@ -33,6 +34,8 @@ final class Outbox {
     final IdSet leads = new IdSet();
     final Stream ids = new Stream();
     final Stream aside = new Stream();
+    final List<Edges> edges = new ArrayList<>();
+    int edgesSent;
     boolean sending;
     int failures;
 
@@ -41,7 +44,16 @@ final class Outbox {
     }
 
     boolean hasUnsent() {
-      return !(leads.isEmpty() && ids.unsent.isEmpty() && aside.unsent.isEmpty());
+      return edgesSent < edges.size()
+          || !(leads.isEmpty() && ids.unsent.isEmpty() && aside.unsent.isEmpty());
+    }
+
+    List<Edges> nextEdges(int enough) {
+      int until = edgesSent;
+      for (long count = 0; until < edges.size() && count < enough; until++) {
+        count += edges.get(until).count();
+      }
+      return List.copyOf(edges.subList(edgesSent, until));
     }
   }
 
@@ -73,6 +85,11 @@ final class Outbox {
     }
     replaced.removeAll(routes);
     replaced.forEach(route -> add(new IdSet(), route.ids.all, route.aside.all));
+    replaced.forEach(route -> add(route.edges));
+  }
+
+  void add(List<Edges> edges) {
+    edges.forEach(some -> routes.get(routeOfPartition[some.partition()]).edges.add(some));
   }
 
   /** The {@code leads} are among the {@code ids}, and go ahead even if they were sent before. */
@@ -127,11 +144,13 @@ final class Outbox {
               depth,
               route.leads.take(most),
               route.ids.unsent.take(most),
-              route.aside.unsent.take(most));
+              route.aside.unsent.take(most),
+              route.nextEdges(most));
       try {
         long timeoutMs = limits.sweeping().quickTimeoutMs();
         replica.network().call(route.to.address(), batch, timeoutMs).await();
         route.failures = 0;
+        route.edgesSent += batch.edges().size();
       } catch (Unavailable e) {
         route.failures++;
         route.leads.addAll(batch.leads());

@@ -1,6 +1,7 @@
 package winnow.collector.search.spread;
 
 import java.util.List;
+import winnow.collector.search.Edges;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.chain.ChainSampler;
 import winnow.model.IdSet;
@@ -23,9 +24,14 @@ final class SpreadCalls {
 
   record Found(List<Plan> plans) {}
 
-  /** Makes a worker, which will not visit the objects that are known to be {@code dead}. */
+  /**
+   * Makes a worker.
+   *
+   * @param ids the objects that are known to be dead, which it will not visit
+   * @param isFence whether those are instead the only ones that it may visit
+   */
   @RequestId(value = 0x4301538f55c9acb2L, cost = Cost.PACED)
-  record Enlist(int partition, IdSet dead) implements Request<Enlisted> {}
+  record Enlist(int partition, IdSet ids, boolean isFence) implements Request<Enlisted> {}
 
   record Enlisted(long worker) {}
 
@@ -34,9 +40,16 @@ final class SpreadCalls {
    *
    * @param mostWaiting the greatest {@link Report#waiting} of the poll before
    * @param surveys whether the flood has turned out to be on a long chain
+   * @param cutShort whether it is to visit nothing more, and to count what it is sent as spared
    */
   @RequestId(value = 0x37dd6c96e1b1c0c5L, cost = Cost.PACED)
-  record Poll(int partition, long worker, List<Plan> plan, long mostWaiting, boolean surveys)
+  record Poll(
+      int partition,
+      long worker,
+      List<Plan> plan,
+      long mostWaiting,
+      boolean surveys,
+      boolean cutShort)
       implements Request<Report> {}
 
   /**
@@ -83,7 +96,14 @@ final class SpreadCalls {
 
   /** Ids of the receiver's partitions. The sets mean what they do in {@link Followed}. */
   @RequestId(value = 0x30c8227e636f0bbfL, cost = Cost.PACED)
-  record Deliver(int partition, long worker, long depth, IdSet leads, IdSet ids, IdSet aside)
+  record Deliver(
+      int partition,
+      long worker,
+      long depth,
+      IdSet leads,
+      IdSet ids,
+      IdSet aside,
+      List<Edges> edges)
       implements Request<Request.Done> {}
 
   /** The sets that a worker ends with. */

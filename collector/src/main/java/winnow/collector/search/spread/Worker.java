@@ -55,7 +55,12 @@ final class Worker {
   private final Replica replica;
   private final CollectorTuning limits;
   private final long id;
-  private final IdSet dead;
+
+  /** The objects that are known to be dead, or else its share of the fence. */
+  private final IdSet given;
+
+  private final boolean isFenced;
+  private final EdgePacker edges;
   private final Outbox outbox;
   private final Map<Integer, Inbox> inboxes = new TreeMap<>();
 
@@ -92,12 +97,19 @@ final class Worker {
   private boolean walking;
   private boolean surveying;
   private boolean broken;
+  private boolean cutShort;
 
-  Worker(Replica replica, CollectorTuning limits, long id, IdSet dead) {
+  Worker(Replica replica, CollectorTuning limits, long id, IdSet given, boolean isFenced) {
     this.replica = replica;
     this.limits = limits;
     this.id = id;
-    this.dead = dead;
+    this.given = given;
+    this.isFenced = isFenced;
+    if (isFenced) {
+      given.byPartition(replica.partitions()).forEach((to, share) -> inbox(to).fence(share));
+    }
+    edges =
+        new EdgePacker(replica.partitions(), limits.inlineLinks(), limits.spreading().batchIds());
     outbox = new Outbox(replica, limits, this::isActive);
     polledAtMs = replica.loop().millis();
   }
@@ -122,8 +134,9 @@ final class Worker {
     polledAtMs = replica.loop().millis();
     resting = false;
     mostWaiting = poll.mostWaiting();
+    cutShort |= poll.cutShort();
     if (!walking) {
-      outbox.flush(depth);
+      flush();
     }
     wake();
     if (poll.surveys()) {
@@ -133,7 +146,7 @@ final class Worker {
         current.walker().sweep(),
         current.version(),
         changes,
-        !walking && !hasWork() && outbox.isIdle(),
+        !walking && edges.isEmpty() && !hasWork() && outbox.isIdle(),
         visited.size(),
         waiting() + visiting,
         depth,
@@ -145,11 +158,12 @@ final class Worker {
 
   void receive(SpreadCalls.Deliver batch) {
     aside.addAll(batch.aside());
-    IdSet leads = unlessDead(batch.leads().without(visited));
-    IdSet ids = unlessDead(batch.ids().without(seen));
-    if (leads.isEmpty() && ids.isEmpty()) {
+    IdSet leads = admitted(batch.leads().without(visited));
+    IdSet ids = admitted(batch.ids().without(seen));
+    if (leads.isEmpty() && ids.isEmpty() && batch.edges().isEmpty()) {
       return;
     }
+    batch.edges().forEach(some -> inbox(some.partition()).add(some));
     seen.addAll(leads);
     seen.addAll(ids);
     leads.byPartition(replica.partitions()).forEach((to, share) -> inbox(to).addLeads(share));
@@ -163,6 +177,9 @@ final class Worker {
     polledAtMs = replica.loop().millis();
     if (request.part() == SpreadCalls.Part.ASIDE && request.from() == 0) {
       aside.removeAll(visited);
+    }
+    if (request.part() == SpreadCalls.Part.SPARED && request.from() == 0) {
+      spared.addAll(edges.hubs());
     }
     IdSet whole =
         switch (request.part()) {
@@ -199,9 +216,17 @@ final class Worker {
     changes++;
   }
 
-  private IdSet unlessDead(IdSet ids) {
-    presumed.addAll(ids.and(dead));
-    return ids.without(dead);
+  private IdSet admitted(IdSet ids) {
+    if (isFenced) {
+      return ids.and(given);
+    }
+    presumed.addAll(ids.and(given));
+    return ids.without(given);
+  }
+
+  private int flush() {
+    outbox.add(edges.pack());
+    return outbox.flush(depth);
   }
 
   private Inbox inbox(int partition) {
@@ -245,7 +270,7 @@ final class Worker {
         if (plenty && replica.loop().millis() < flushAtMs) {
           continue;
         }
-        int messages = outbox.flush(depth);
+        int messages = flush();
         flushAtMs = replica.loop().millis() + MS_A_BATCH * messages;
         if (messages > 2 && !plenty) {
           // Otherwise each small batch that arrives would cause a smaller one to every worker.
@@ -281,7 +306,14 @@ final class Worker {
   }
 
   private void step(Plan current) {
-    int budget = Inbox.budget(Math.max(visited.size(), taken), inboxes.size(), limits);
+    if (cutShort) {
+      inboxes.values().forEach(inbox -> spared.addAll(inbox.drain()));
+      return;
+    }
+    int budget =
+        current.name().along().isOfAFall()
+            ? limits.followRows()
+            : Inbox.budget(Math.max(visited.size(), taken), inboxes.size(), limits);
     List<Inbox> asked = inboxes.values().stream().filter(inbox -> !inbox.isEmpty()).toList();
     List<Promise<Followed>> replies = new ArrayList<>();
     long before = waiting();
@@ -314,7 +346,9 @@ final class Worker {
     seen.addAll(reply.visited());
     spared.addAll(reply.spared());
     due = Math.min(due, reply.due());
-    if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
+    if (current.name().along() == SearchCalls.Along.RESTING) {
+      edges.add(reply.pairs());
+    } else if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
       shared.addElements(shared.size(), reply.pairs());
     }
     if (reply.halt() == SearchCalls.Halt.NONE) {

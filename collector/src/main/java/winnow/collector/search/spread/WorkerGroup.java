@@ -23,7 +23,11 @@ import winnow.runtime.Unavailable;
 final class WorkerGroup {
   private final SearchContext context;
 
-  WorkerGroup(SearchContext context) {
+  private final boolean isFenced;
+
+  /** If the flood {@code isFenced}, the sets that {@link #enlist} is given are its fence. */
+  WorkerGroup(SearchContext context, boolean isFenced) {
+    this.isFenced = isFenced;
     this.context = context;
   }
 
@@ -136,7 +140,7 @@ final class WorkerGroup {
   private Plan.Contact enlist(String address, List<Integer> group, Map<Integer, IdSet> deadShares) {
     IdSet dead = new IdSet();
     group.forEach(partition -> dead.addAll(deadShares.getOrDefault(partition, new IdSet())));
-    long id = call(address, new SpreadCalls.Enlist(group.getFirst(), dead)).worker();
+    long id = call(address, new SpreadCalls.Enlist(group.getFirst(), dead, isFenced)).worker();
     return new Plan.Contact(id, address, Ints.toArray(group));
   }
 }

@@ -44,7 +44,7 @@ public final class Workers {
 
   private SpreadCalls.Enlisted enlist(SpreadCalls.Enlist request) {
     long id = replica.loop().random().nextLong(1, Long.MAX_VALUE);
-    workers.put(id, new Worker(replica, limits, id, request.dead()));
+    workers.put(id, new Worker(replica, limits, id, request.ids(), request.isFence()));
     return new SpreadCalls.Enlisted(id);
   }
 

@@ -1,0 +1,65 @@
+package winnow.collector.search;
+
+import java.util.stream.IntStream;
+import winnow.collector.search.SearchCalls.Followed;
+import winnow.collector.search.spread.DistributedWalk;
+import winnow.model.IdSet;
+
+/**
+ * Finds the dead at and below any number of the judge's unseated objects, with two floods on the
+ * workers. Its round trips follow the graph's depth, however many components there are.
+ *
+ * <p>The first flood goes down the supports, so it enters only what may have fallen, and it lists
+ * the referrers of all that it enters. The second starts from those referrers that were not
+ * entered, and stays within what was. What that does not reach is dead, since all its referrers are
+ * marked or dead too. That holds wherever the first flood has stopped.
+ */
+final class Fall {
+  private final SearchContext context;
+  private final Findings findings;
+
+  private Fall(SearchContext context, Findings findings) {
+    this.context = context;
+    this.findings = findings;
+  }
+
+  /**
+   * In a fiber. It leaves out of the border what rests on a living object, so the index must have
+   * all the supports that have been found so far.
+   *
+   * @param mostRows after about so many it goes no further down, as it may be in a living subtree
+   */
+  static void run(SearchContext context, Findings findings, IdSet unseated, long mostRows) {
+    context.replica().counters().get("falls_searched").increment();
+    IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
+    var latest = context.with(context.view().at(context.replica().position()));
+    new Fall(latest, findings).decide(unseated, mostRows);
+  }
+
+  private void decide(IdSet unseated, long mostRows) {
+    Followed down = run(DistributedWalk.downTheSupports(context, unseated, mostRows));
+    IdSet dead = down.visited();
+    IdSet outside = down.aside().without(dead).without(findings.members);
+    if (!outside.isEmpty()) {
+      IdSet fence = dead.copy();
+      fence.addAll(outside);
+      DistributedWalk rescue = DistributedWalk.within(context, outside, fence);
+      IdSet rescued = run(rescue).visited().and(dead);
+      if (rescue.wasCutShort()) {
+        return;
+      }
+      dead.removeAll(rescued);
+      findings.border.addAll(rescued);
+    }
+    findings.members.addAll(dead);
+    findings.border.addAll(down.spared());
+  }
+
+  private Followed run(DistributedWalk flood) {
+    try {
+      return flood.run(objects -> findings.walked = Math.max(findings.walked, objects));
+    } finally {
+      flood.dismiss(false);
+    }
+  }
+}

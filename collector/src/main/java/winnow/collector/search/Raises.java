@@ -1,0 +1,232 @@
+package winnow.collector.search;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import winnow.collector.index.CollectorTuning;
+import winnow.collector.reading.IndexClient;
+import winnow.collector.reading.Viewpoint;
+import winnow.collector.search.SearchCalls.Sketch;
+import winnow.model.IdSet;
+import winnow.model.Ids;
+import winnow.model.Rank;
+import winnow.model.log.CollectorRecord.Lowered;
+
+/**
+ * Finds new supports for unseated objects without a climb. A picture that a live revision shows
+ * simply moves up in rank, above that revision, and the few objects that rest on it move up too.
+ *
+ * <p>That proves nothing alive. It keeps the rule that a support ranks lower, so if the new support
+ * turns out dead, the object is unseated again. An object is left as it is if its new support rests
+ * on it, or if much else does.
+ */
+public final class Raises {
+  private static final int FIRST_REFERRERS = 2;
+  private static final int WIDEN_BY = 8;
+
+  /** The lines of one unseated object, its own first. They must take effect together. */
+  public record Raise(List<Lowered> lines) {}
+
+  /** {@code rest} are the objects for which there was no room. */
+  public record Found(List<Raise> raises, IdSet rest) {}
+
+  /** An unseated object on its way up. */
+  private static final class Riser {
+    final Sketch row;
+    final long[] referrers;
+    final List<Lowered> lines = new ArrayList<>(1);
+    int tried;
+    long support = Lowered.NO_SUPPORT;
+    Rank supportsRank = Rank.TOP;
+
+    /** The lines whose objects' referents are to be read next, each with those. */
+    List<Level> next = List.of();
+
+    /** How many more referents it may read. */
+    int room;
+
+    boolean failed;
+
+    Riser(Sketch row) {
+      this.row = row;
+      // A support that still refers to it has fallen, and a referent is likely to rest on it.
+      boolean leadHasFallen = row.supported() && row.referrers()[0] != Ids.ROOT;
+      LongArrayList others = new LongArrayList(row.referrers().length);
+      for (int i = leadHasFallen ? 1 : 0; i < row.referrers().length; i++) {
+        if (Arrays.binarySearch(row.referents(), row.referrers()[i]) < 0) {
+          others.add(row.referrers()[i]);
+        }
+      }
+      referrers = others.toLongArray();
+    }
+
+    boolean hasSupport() {
+      return support != Lowered.NO_SUPPORT;
+    }
+  }
+
+  private record Level(Lowered line, long[] referents) {}
+
+  private final IndexClient copies;
+  private final CollectorTuning limits;
+  private final Viewpoint view;
+
+  private Raises(IndexClient copies, CollectorTuning limits, Viewpoint view) {
+    this.copies = copies;
+    this.limits = limits;
+    this.view = view;
+  }
+
+  /** In a fiber. Each raise is sound by itself, but two may name the same objects. */
+  public static Found find(IndexClient copies, CollectorTuning limits, Viewpoint view, IdSet ids) {
+    return new Raises(copies, limits, view).find(ids);
+  }
+
+  private Found find(IdSet ids) {
+    List<Riser> all = read(ids).stream().filter(Raises::isShown).map(Riser::new).toList();
+    chooseSupports(all);
+    all = all.stream().filter(Riser::hasSupport).toList();
+    Long2IntOpenHashMap sharers = new Long2IntOpenHashMap();
+    all.forEach(riser -> sharers.addTo(riser.support, 1));
+    for (Riser riser : all) {
+      // Lowering a support is done once for all who share it.
+      riser.room = 2 * limits.inlineLinks() / sharers.get(riser.support);
+      if (riser.supportsRank.isBelow(riser.row.rank())) {
+        riser.lines.add(new Lowered(riser.row.id(), riser.row.rank(), riser.support));
+      } else {
+        riser.next = new ArrayList<>(1);
+        raise(riser, riser.row, riser.support, riser.supportsRank);
+      }
+    }
+    IdSet rest = raiseWhatRestsOn(all);
+    return new Found(
+        all.stream().filter(it -> !it.failed).map(it -> new Raise(it.lines)).toList(), rest);
+  }
+
+  /** Most have an unmarked referrer among their first. */
+  private void chooseSupports(List<Riser> risers) {
+    List<Riser> open = risers;
+    for (int count = FIRST_REFERRERS; !open.isEmpty(); count *= WIDEN_BY) {
+      LongArrayList wanted = new LongArrayList();
+      List<Riser> asking = new ArrayList<>();
+      for (Riser riser : open) {
+        if (wanted.size() < mostRows()) {
+          forReferrers(riser, count, wanted::add);
+          asking.add(riser);
+        }
+      }
+      Long2ObjectMap<Sketch> rows = byId(wanted);
+      for (Riser riser : asking) {
+        forReferrers(riser, count, id -> offer(riser, id, rows));
+        riser.tried += count;
+      }
+      open =
+          asking.stream().filter(it -> !it.hasSupport() && it.tried < it.referrers.length).toList();
+    }
+  }
+
+  private static void forReferrers(Riser riser, int count, LongConsumer action) {
+    for (int i = riser.tried; i < Math.min(riser.tried + count, riser.referrers.length); i++) {
+      action.accept(riser.referrers[i]);
+    }
+  }
+
+  private static void offer(Riser riser, long referrer, Long2ObjectMap<Sketch> rows) {
+    Rank rank =
+        referrer == Ids.ROOT ? Rank.BOTTOM : Objects.requireNonNull(rows.get(referrer)).rank();
+    if (rank.isBelow(riser.supportsRank)) {
+      riser.support = referrer;
+      riser.supportsRank = rank;
+    }
+  }
+
+  /** Goes down a level at a time, and returns those that it has given up for want of memory. */
+  private IdSet raiseWhatRestsOn(List<Riser> risers) {
+    IdSet rest = new IdSet();
+    for (List<Riser> open = unfinished(risers); !open.isEmpty(); open = unfinished(open)) {
+      long held = risers.stream().filter(it -> !it.failed).mapToLong(it -> it.lines.size()).sum();
+      LongArrayList wanted = new LongArrayList();
+      for (Riser riser : open) {
+        if (held + wanted.size() < mostRows() || wanted.isEmpty()) {
+          riser.next.forEach(level -> wanted.addElements(wanted.size(), level.referents()));
+        } else {
+          riser.failed = true;
+          held -= riser.lines.size();
+          rest.add(riser.row.id());
+        }
+      }
+      Long2ObjectMap<Sketch> rows = byId(wanted);
+      unfinished(open).forEach(riser -> descend(riser, rows));
+    }
+    return rest;
+  }
+
+  private static List<Riser> unfinished(List<Riser> risers) {
+    return risers.stream().filter(it -> !it.failed && !it.next.isEmpty()).toList();
+  }
+
+  private void descend(Riser riser, Long2ObjectMap<Sketch> rows) {
+    List<Level> levels = riser.next;
+    riser.next = new ArrayList<>();
+    for (Level level : levels) {
+      Lowered above = level.line();
+      for (long id : level.referents()) {
+        Sketch row = rows.get(id);
+        if (row != null
+            && !row.hidden()
+            && mayRestOn(row, above.id())
+            && (!isShown(row) || !above.rank().isBelow(row.rank()))
+            && riser.lines.stream().noneMatch(line -> line.id() == id)) {
+          raise(riser, row, above.id(), above.rank());
+        }
+      }
+    }
+  }
+
+  /** A sketch names the root before the support. */
+  private static boolean mayRestOn(Sketch row, long referrer) {
+    return !row.supported() || row.referrers()[0] == referrer || row.referrers()[0] == Ids.ROOT;
+  }
+
+  /** A rank as high as the commit's TID would hide the object from readers of the last verdict. */
+  private void raise(Riser riser, Sketch row, long support, Rank supportsRank) {
+    var line = new Lowered(row.id(), supportsRank.plus(Rank.GAP), support);
+    riser.lines.add(line);
+    riser.room -= row.referents().length;
+    riser.failed |=
+        row.id() == riser.support
+            || !row.allReferents()
+            || riser.room < 0
+            || line.rank().major() >= view.lens().asOf();
+    if (row.referents().length > 0) {
+      riser.next.add(new Level(line, row.referents()));
+    }
+  }
+
+  private long mostRows() {
+    return 4L * limits.followRows();
+  }
+
+  /** A row that is hidden or missing has the top rank. */
+  private static boolean isShown(Sketch row) {
+    return !row.rank().equals(Rank.TOP);
+  }
+
+  private Long2ObjectMap<Sketch> byId(LongArrayList ids) {
+    IdSet all = IdSet.of(ids.toLongArray());
+    all.remove(Ids.ROOT);
+    Long2ObjectMap<Sketch> rows = new Long2ObjectOpenHashMap<>(ids.size());
+    read(all).forEach(row -> rows.put(row.id(), row));
+    return rows;
+  }
+
+  private List<Sketch> read(IdSet ids) {
+    return SearchContext.sketch(copies, view, SearchCalls.Walker.NOBODY, ids);
+  }
+}
