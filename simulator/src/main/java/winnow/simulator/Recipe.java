@@ -48,6 +48,7 @@ record Recipe(
             Tunings.objectCache(dice),
             Tunings.news(dice),
             Tunings.runs(layout),
+            Tunings.compacting(layout),
             // No catching up takes long here, so erasure races with all of them.
             new ErasurePatience(0, 0));
     long heapBytes = dice.chance(0.7) ? Long.MAX_VALUE : dice.oneOf(16L << 10, 256L << 10);

@@ -9,6 +9,7 @@ import winnow.ledger.feed.FeedTuning;
 import winnow.ledger.placement.LogPatience;
 import winnow.replica.CopySizes;
 import winnow.replica.ReplicaTuning;
+import winnow.replica.compacting.Compactor;
 import winnow.simulator.cluster.Layout;
 import winnow.store.ListTuning;
 import winnow.store.StoreTuning;
@@ -200,6 +201,11 @@ final class Tunings {
     return layout.partitions() == 2
         ? RunTuning.STANDARD
         : new RunTuning(1 + layout.partitions(), layout.gateways(), 2 * layout.collectors());
+  }
+
+  /** Likewise. */
+  static Compactor.Tuning compacting(Layout layout) {
+    return layout.gateways() == 1 ? new Compactor.Tuning(0) : Compactor.Tuning.STANDARD;
   }
 
   static StoreTuning store(Dice dice) {

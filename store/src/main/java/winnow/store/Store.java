@@ -16,6 +16,7 @@ import winnow.replica.Expansion;
 import winnow.replica.PartitionState;
 import winnow.replica.Replica;
 import winnow.replica.RescueCalls;
+import winnow.replica.compacting.Compactor;
 import winnow.runtime.Gauge;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -26,7 +27,6 @@ import winnow.store.bulk.ObjectStreamSource;
 import winnow.store.bulk.ReplicaBackfill;
 import winnow.store.bulk.UnknownLists;
 import winnow.store.freeing.Cleaner;
-import winnow.store.freeing.Compaction;
 import winnow.store.freeing.DeadRanges;
 import winnow.store.freeing.Evacuation;
 import winnow.store.freeing.FreeingPlanner;
@@ -60,7 +60,8 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final ImportReceiver importReceiver;
   private final Bodies bodies;
   private final ObjectStreamSource outlet;
-  private final Compaction compaction;
+  private final Compactor compactor;
+  private final SavedDueTime compactionDue;
   private final FileCheck files;
   private final Gauge objects;
   private final Gauge liveBytes;
@@ -76,11 +77,13 @@ final class Store implements PartitionState<StoreKind.Writes> {
     contents = Contents.open(replica, tuning, lists);
     unknownLists = new UnknownLists(replica, contents);
     planner = new FreeingPlanner(replica, contents);
-    purge = new Purge(replica, contents, planner);
+    long leastRangeBytes = (long) tuning.purging().idsAnItem() * Totals.HEADER_BYTES;
+    compactor = new Compactor(replica, "store", contents.totals().shrinkage, leastRangeBytes);
+    compactionDue = new SavedDueTime(replica.rows(), Kinds.COMPACTION_DUE);
+    purge = new Purge(replica, contents, planner, compactor);
     importReceiver = new ImportReceiver(replica, contents);
     bodies = new Bodies(replica, contents);
     outlet = new ObjectStreamSource(replica, contents, bodies);
-    compaction = new Compaction(replica, contents, purge);
     files = new FileCheck(replica, contents);
     objects = new Gauge(replica.counters(), "store_objects");
     liveBytes = new Gauge(replica.counters(), Upkeep.BODY_BYTES);
@@ -154,7 +157,12 @@ final class Store implements PartitionState<StoreKind.Writes> {
     planning = true;
     planner.start();
     startErasing();
-    compaction.start();
+    compactor.start(purge::isInBurst, this::noteCompacting);
+  }
+
+  private void noteCompacting(boolean underWay) {
+    long nowMs = replica.time().clockMs();
+    compactionDue.set(underWay ? compactionDue.settledMs(nowMs) : SavedDueTime.NOT_DUE);
   }
 
   private void startErasing() {
@@ -270,7 +278,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
 
   @Override
   public long settledMs() {
-    return compaction.settledMs(contents.deaths().toRepack().settledMs(erasedMs()));
+    return compactionDue.settledMs(contents.deaths().toRepack().settledMs(erasedMs()));
   }
 
   @Override
@@ -283,14 +291,15 @@ final class Store implements PartitionState<StoreKind.Writes> {
         damage.isUnchecked() || !files.hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds(),
-        contents.totals().liveBytes + compaction.liveRowBytes());
+        contents.totals().liveBytes
+            + Math.max(contents.totals().objects * Totals.HEADER_BYTES, compactor.liveBytes()));
   }
 
   @Override
   public void close() {
     contents.close();
     purge.close();
-    compaction.close();
+    compactor.close();
     files.close();
     objects.show(0);
     liveBytes.show(0);

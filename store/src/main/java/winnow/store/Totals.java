@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
+import winnow.replica.compacting.Shrinkage;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 import winnow.runtime.RowPage;
@@ -32,8 +33,7 @@ public final class Totals {
   /** The bytes that the regions' maps name. */
   public long liveBytes;
 
-  /** The bytes of the rows that were removed since the table was last compacted. */
-  public long removedRowBytes;
+  public final Shrinkage shrinkage = new Shrinkage();
 
   /** The id that the scrub checks next. */
   public long scrubFrom;
@@ -125,7 +125,7 @@ public final class Totals {
     end = in.number();
     objects = in.number();
     liveBytes = in.number();
-    removedRowBytes = in.number();
+    shrinkage.restore(in.number());
     scrubFrom = in.number();
     loading = in.number();
     unerasedRegions = in.number();
@@ -144,7 +144,7 @@ public final class Totals {
     in.number(); // The live bytes, without those that had died and were still to be freed.
     liveBytes = end - space.freedBytes();
     in.number(); // The bytes in use, which the file system is now asked for.
-    removedRowBytes = in.number() > 0 ? Long.MAX_VALUE / 2 : 0;
+    shrinkage.restore(in.number() > 0 ? Long.MAX_VALUE / 2 : 0);
     scrubFrom = in.number();
     loading = in.number();
     unerasedRegions = Math.ceilDiv(end, Region.BYTES);
@@ -160,7 +160,7 @@ public final class Totals {
 
   private byte[] encode() {
     Encoder out = new Encoder().number(FORMAT).number(end).number(objects).number(liveBytes);
-    out.number(removedRowBytes).number(scrubFrom).number(loading).number(unerasedRegions);
+    out.number(shrinkage.bytes()).number(scrubFrom).number(loading).number(unerasedRegions);
     out.number(oldVersions).number(oldVersionRowBytes);
     out.number(idAfterImport);
     if (importedTwice.isPresent() || importDigest.isPresent()) {

@@ -266,6 +266,40 @@ class PlanTest {
   }
 
   @Test
+  void soDoesOneThatHadNoTimeToPrepare() {
+    int ids = 160_000;
+    stores.fill(ids, 80);
+
+    log.execute(log.condemn(LongStream.range(0, ids).filter(id -> id % 50 == 0), 0));
+    stores.settle();
+
+    assertThat(stores.counter("store_set_aside_bytes")).isZero();
+    assertThat(ids * 80L - stores.fileBytes()).isGreaterThan(ids / 50 * 80L * 85 / 100);
+    assertThat(stores.holdsPartOf(log.deadBodies(80))).isFalse();
+    stores.assertReadsAllBelow(ids);
+  }
+
+  @Test
+  void theTableShrinksWhenOneObjectInFortyDiesThoughOthersKeepDying() {
+    int ids = 240_000;
+    stores.fill(ids, 80);
+    long before = stores.disk().allocatedBytes(ScriptedReplica.TABLE);
+    long sweep = log.condemn(LongStream.range(0, ids).filter(id -> id / 6 % 40 == 0), WINDOW_MS);
+    stores.world.runFor(WINDOW_MS);
+
+    log.execute(sweep);
+    for (long id = ids; id < ids + 60; id++) {
+      log.write(id, stores.body(80)).commit();
+      stores.world.runFor(1_000);
+      log.reclaim(LongStream.of(id));
+    }
+
+    assertThat(stores.disk().allocatedBytes(ScriptedReplica.TABLE)).isLessThan(before);
+    assertThat(stores.counter("store_compactions")).isEqualTo(1);
+    stores.assertReadsAllBelow(ids);
+  }
+
+  @Test
   void longRunsOfDoomedPagesStayWhereTheyAre() {
     stores.fill(IDS, 512);
     long sweep = log.condemn(LongStream.range(0, IDS).filter(id -> id / 2_048 % 2 == 0), WINDOW_MS);

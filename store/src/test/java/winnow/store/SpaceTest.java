@@ -394,6 +394,25 @@ class SpaceTest {
   }
 
   @Test
+  void rowsThatComeAsFastAsTheyGoCallForNoCompactionAndASlowDeclineDoes() {
+    stores.fill(2_000, 0);
+    for (long first = 0; first < 6_000; first += 100) {
+      log.reclaim(LongStream.range(first, first + 100));
+      stores.world.runFor(1_000);
+      LongStream.range(first, first + 100).forEach(id -> log.write(2_000 + id, new byte[0]));
+      log.commit();
+      stores.world.runFor(1_000);
+    }
+    assertThat(stores.counter("store_compactions")).isZero();
+
+    for (long id = 6_000; id < 6_400; id += 4) {
+      log.reclaim(LongStream.range(id, id + 4));
+      stores.world.runFor(1_000);
+    }
+    assertThat(stores.counter("store_compactions")).isPositive();
+  }
+
+  @Test
   void theRowsOfAFewLongListsAmongManySmallObjectsComeBack() {
     stores.fill(20_000, 0);
     long before = stores.disk().allocatedBytes(ScriptedReplica.TABLE);

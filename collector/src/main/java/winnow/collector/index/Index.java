@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.analyser.Share;
-import winnow.collector.index.dead.Compaction;
 import winnow.collector.index.dead.DeadRows;
 import winnow.collector.index.dead.ParkedReleases;
 import winnow.collector.index.dead.ReleaseParking;
@@ -23,6 +22,7 @@ import winnow.model.Rank;
 import winnow.model.log.Notice;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.replica.compacting.Compactor;
 import winnow.runtime.Runs;
 
 /**
@@ -65,6 +65,7 @@ public final class Index {
   private final CommitApplier commits;
   private final SuspectApplier suspects;
   private final IndexAhead ahead;
+  private final Compactor compactor;
   private final Departures departures;
 
   /**
@@ -113,7 +114,7 @@ public final class Index {
     commits = new CommitApplier(this, replica, rows, links, header, beforeUse);
     suspects = new SuspectApplier(this, replica, rows, links);
     ahead = new IndexAhead(replica, rows, links, this);
-    Compaction compaction = new Compaction(replica, header, limits);
+    compactor = new Compactor(replica, "index", header.shrinkage(), limits.cacheBytes() / 2);
     new RowRemoval(
             replica,
             rows,
@@ -121,8 +122,7 @@ public final class Index {
             released,
             parking,
             ahead,
-            header,
-            compaction,
+            compactor,
             this::purged,
             departures::batchEnded)
         .start();
@@ -271,6 +271,7 @@ public final class Index {
     dead.close();
     released.close();
     parked.close();
+    compactor.close();
     searchCache.close();
     marks.filter().stop();
     marks.totals().close();

@@ -3,18 +3,23 @@ package winnow.collector.index;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
+import winnow.replica.compacting.Shrinkage;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
 
-/** The index's format, and how many rows it has and has lost since it was last compacted. */
+/** The index's format, and how many rows it has, and by how many it has shrunk. */
 public final class IndexHeader {
+  /** About what one row takes in the table. */
+  public static final int ROW_BYTES = 16;
+
   private static final int FORMAT = 5;
   private static final int OLDEST_FORMAT = 2;
   private static final byte[] KEY = Keys.of('f');
 
   private final Rows stored;
+  private final Shrinkage shrinkage = new Shrinkage();
   private long rows;
-  private long removed;
+  private long savedShrinkage;
   private boolean changed;
 
   IndexHeader(Rows stored) {
@@ -24,7 +29,8 @@ public final class IndexHeader {
     if (saved != null) {
       Decoder in = new Decoder(saved).requireFormat(FORMAT, "the index");
       rows = in.number();
-      removed = in.number();
+      savedShrinkage = in.number() * ROW_BYTES;
+      shrinkage.restore(savedShrinkage);
     }
   }
 
@@ -38,33 +44,26 @@ public final class IndexHeader {
     return new Encoder().number(FORMAT).number(rows).number(removed).toArray();
   }
 
-  public long rows() {
-    return rows;
-  }
-
-  public long removed() {
-    return removed;
+  Shrinkage shrinkage() {
+    return shrinkage;
   }
 
   void rowAdded() {
     rows++;
+    shrinkage.added(ROW_BYTES);
     changed = true;
   }
 
   void rowRemoved() {
     rows--;
-    removed++;
-    changed = true;
-  }
-
-  public void compacted(long removedRows) {
-    removed -= removedRows;
+    shrinkage.removed(ROW_BYTES);
     changed = true;
   }
 
   void flush() {
-    if (changed) {
-      stored.put(KEY, encode(rows, removed));
+    if (changed || savedShrinkage != shrinkage.bytes()) {
+      savedShrinkage = shrinkage.bytes();
+      stored.put(KEY, encode(rows, savedShrinkage / ROW_BYTES));
       changed = false;
     }
   }

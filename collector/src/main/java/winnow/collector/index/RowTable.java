@@ -3,6 +3,7 @@ package winnow.collector.index;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -58,7 +59,6 @@ public final class RowTable {
 
   private long unsavedBytes;
   private long extraBytes;
-  private long rewrittenBytes;
 
   /** By the bound at which a recent read ended, how many blocks had been read in order. */
   private final Long2IntLinkedOpenHashMap streaks = new Long2IntLinkedOpenHashMap();
@@ -159,12 +159,15 @@ public final class RowTable {
    * Takes the ids of one block out of {@code ids}, from the lowest on. It removes the rows of those
    * that are {@code dead}, and updates the others. Returns the block's bound.
    *
+   * @param isCompacted whether the old block's space is about to come back. If not, a few dead rows
+   *     are only marked as removed in the delta, which takes far less than a second block
    * @param removed gets each removed row as it was stored, and must not use this table
    */
-  public long purgeBlock(IdSet ids, IdSet dead, Consumer<Row> removed) {
+  public long purgeBlock(IdSet ids, IdSet dead, boolean isCompacted, Consumer<Row> removed) {
     Block block = blockOf(ids.next(0));
     long[] own = ids.takeThrough(block.bound()).toArray();
-    if ((long) own.length * limits.deltaShare() >= block.storedRows()) {
+    if ((long) own.length * limits.deltaShare() >= block.storedRows()
+        || (isCompacted && Arrays.stream(own).anyMatch(dead::contains))) {
       forget(block);
       replace(block, block.takeRows().edit(own, rows -> purged(rows, dead, removed)));
       blocksWritten.increment();
@@ -188,11 +191,6 @@ public final class RowTable {
       return ByteArrays.EMPTY_ARRAY;
     }
     return Objects.requireNonNullElse(update.apply(row), row).encode();
-  }
-
-  /** The size of all the blocks that it has written anew. */
-  public long rewrittenBytes() {
-    return rewrittenBytes;
   }
 
   /** Lets the cache be larger than usual by so much. */
@@ -324,7 +322,6 @@ public final class RowTable {
       bound = Math.max(bound, neighbour.bound());
     }
     store.putBase(bound, rows);
-    rewrittenBytes += rows.bytes().length;
     if (!joins && store.boundBefore(bound) == block.boundBefore()) {
       hold(new Block(store, new BlockStore.Stored(bound, rows, PackedRows.none())));
     }

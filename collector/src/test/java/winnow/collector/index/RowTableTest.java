@@ -64,7 +64,8 @@ class RowTableTest {
         expected.keySet().removeIf(id -> !dead.contains(id));
         Map<Long, Long> removed = new TreeMap<>();
         while (!ids.isEmpty()) {
-          table.purgeBlock(ids, dead, row -> removed.put(row.id(), row.used()));
+          table.purgeBlock(
+              ids, dead, random.nextBoolean(), row -> removed.put(row.id(), row.used()));
         }
         assertThat(removed).isEqualTo(expected);
         uses.keySet().removeAll(removed.keySet());

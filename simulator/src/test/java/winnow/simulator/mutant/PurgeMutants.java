@@ -27,9 +27,7 @@ final class PurgeMutants {
           new Told(
               new Mutant(
                   "compact_by_ranges",
-                  drop(
-                      "collector/index/dead/Compaction",
-                      "first = tryCompact(this::compactRange) ? -1 : first;")),
+                  drop("replica/compacting/Compactor", "var _ = tryCompactRange();")),
               "sweep.IndexPurgeStoriesTest",
               "theIndexIsCompactedAsItsDeadRowsGo",
               "the most disk use"),

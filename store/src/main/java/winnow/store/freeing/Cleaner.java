@@ -53,7 +53,7 @@ public final class Cleaner {
 
     tuning = contents.tuning().cleaning();
     deaths = contents.deaths();
-    specks = new SmallGapFinder(replica, contents);
+    specks = new SmallGapFinder(replica, contents, this::visit);
     deathsVisitedMs = replica.loop().millis();
     COUNTERS.forEach(replica.counters()::get);
   }
@@ -138,6 +138,7 @@ public final class Cleaner {
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
     if (plan.freed(regions.isEmpty() ? 0 : visit(plan, plan.dueMs()).free(regions, plan))) {
       planner.freed(plan);
+      plan.showRegionsTo(specks);
     }
     return true;
   }

@@ -1,15 +1,16 @@
 package winnow.store.freeing;
 
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import winnow.model.IdSet;
 import winnow.model.codec.Decoder;
 import winnow.model.codec.Encoder;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
+import winnow.replica.compacting.Compactor;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
-import winnow.runtime.Disk;
 import winnow.runtime.Gauge;
 import winnow.runtime.Keys;
 import winnow.store.Backlog;
@@ -38,18 +39,14 @@ final class DeadHeaders {
 
   private static final int IDS_A_MS_OF_WAIT = 5;
 
-  /** A pass is worth compactions of its own if it takes one header in so many. */
-  private static final int LARGE_SHARE = 20;
-
-  /** It then compacts in about so many ranges, unless those would have more than so many ids. */
-  private static final int RANGES = 4;
-
-  private static final long MOST_RANGE_IDS = 1 << 19;
+  /** A large pass merges items, until their ids take so much memory. */
+  private static final long MOST_ID_BYTES = 4 << 20;
 
   private static final byte[] KEY = Keys.of(Kinds.DEAD_HEADERS);
 
   private final Replica replica;
   private final Contents contents;
+  private final Compactor compactor;
   private final StoreTuning.Purging tuning;
   private final Backlog<IdSet> backlog;
   private final BooleanSupplier purgeIsBusy;
@@ -63,10 +60,9 @@ final class DeadHeaders {
 
   private boolean passing;
 
-  /** Counted at the end of a pass, so that they call for one compaction and not for many. */
-  private long removedInPass;
-
-  DeadHeaders(Replica replica, Contents contents, BooleanSupplier purgeIsBusy) {
+  DeadHeaders(
+      Replica replica, Contents contents, Compactor compactor, BooleanSupplier purgeIsBusy) {
+    this.compactor = compactor;
     this.purgeIsBusy = purgeIsBusy;
     openedMs = replica.time().clockMs();
     this.replica = replica;
@@ -75,14 +71,11 @@ final class DeadHeaders {
     backlog = new Backlog<>(replica.rows(), Kinds.TO_PURGE_AT_LEISURE, IdSet.class);
     byte[] row = replica.rows().get(KEY);
     if (row != null) {
-      Decoder in = new Decoder(row);
-      count = in.number();
-      var _ = in.number();
-      removedInPass = in.number();
+      count = new Decoder(row).number();
     }
     countGauge = new Gauge(replica.counters(), "store_dead_headers");
     waitingBytes = new Gauge(replica.counters(), Upkeep.WAITING_BYTES);
-    passes = new Gauge(replica.counters(), Compaction.TABLES_TO_SHRINK);
+    passes = new Gauge(replica.counters(), "store_tables_to_shrink");
   }
 
   void start() {
@@ -109,12 +102,14 @@ final class DeadHeaders {
       return;
     }
     passing = true;
-    if (count * LARGE_SHARE >= contents.totals().objects && count > tuning.idsAnItem()) {
-      replica.rewriteAlone(this::removeAndCompact);
+    if (compactor.isLarge(count * Totals.HEADER_BYTES)) {
+      compactor.follow(Kinds.HEADERS, this::removeMerged);
     } else {
-      removeOldest(Long.MAX_VALUE);
+      for (long items = backlog.size(); items > 0; items--) {
+        remove(backlog.get(0).work(), null);
+        forgetOldest(1);
+      }
     }
-    callForCompaction();
     passing = false;
     show();
   }
@@ -134,40 +129,41 @@ final class DeadHeaders {
     return Math.max(openedMs, backlog.settledMs(replica.time().clockMs()));
   }
 
-  /** A page is on the disk twice until it is compacted, so the pass waits for each range. */
-  private void removeAndCompact() {
-    long rangeIds = Math.clamp(count / RANGES, 1, MOST_RANGE_IDS);
-    Disk disk = replica.disk();
-    String table = replica.rowsFolder();
-    while (backlog.size() > 0) {
-      IdSet ends = removeOldest(rangeIds);
-      if (disk.hasRoomToRewrite(replica.loop().offload(() -> disk.allocatedBytes(table)).await())) {
-        replica.awaitSaved();
-        contents.headers().compact(ends.next(0), ends.last());
-        removedInPass = 0;
-        save();
+  /** Several sets may lie on the same pages, which are then written and compacted only once. */
+  private void removeMerged(Compactor.Trail trail) {
+    for (long left = backlog.size(); left > 0; ) {
+      IdSet merged = new IdSet();
+      int items = 0;
+      for (; items < left && merged.bytes() < MOST_ID_BYTES; replica.loop().giveWay()) {
+        merged.addAll(backlog.get(items++).work());
+      }
+      trail.expect(merged.size());
+      while (!merged.isEmpty()) {
+        remove(merged.take(tuning.idsAnItem()), trail);
+      }
+      forgetOldest(items);
+      left -= items;
+    }
+  }
+
+  private void remove(IdSet some, Compactor.@Nullable Trail trail) {
+    long[] ids = some.toArray();
+    RowsAhead ahead = contents.headers().ahead(some);
+    for (int next = 0; next < ids.length; ) {
+      int first = next;
+      ahead.reach(ids[first]);
+      next = removeSome(ids, first, ahead, awaitSlice());
+      if (trail != null) {
+        trail.passed(
+            next - first, HeaderPage.numberOf(ids[first]), HeaderPage.numberOf(ids[next - 1]));
       }
     }
   }
 
-  /** Takes the items that are there now, until it has enough ids. Returns each one's ends. */
-  private IdSet removeOldest(long enoughIds) {
-    IdSet ends = new IdSet();
-    for (long items = backlog.size(), taken = 0; items > 0 && taken < enoughIds; items--) {
-      IdSet item = backlog.get(0).work();
-      long[] ids = item.toArray();
-      RowsAhead ahead = contents.headers().ahead(item);
-      for (int next = 0; next < ids.length; ) {
-        ahead.reach(ids[next]);
-        next = removeSome(ids, next, ahead, awaitSlice());
-      }
-      backlog.removeOldest(1);
-      count = backlog.size() == 0 ? 0 : count;
-      save();
-      ends.addAll(IdSet.of(item.next(0), item.last()));
-      taken += ids.length;
-    }
-    return ends;
+  private void forgetOldest(int items) {
+    backlog.removeOldest(items);
+    count = backlog.size() == 0 ? 0 : count;
+    save();
   }
 
   /** It stops resting while these headers outnumber the living. */
@@ -177,7 +173,6 @@ final class DeadHeaders {
     }
     Slice slice = lazySlice();
     while (RowRoom.forRewriting(replica) <= 0) {
-      callForCompaction();
       replica.loop().sleep(POLL_MS);
       slice = lazySlice();
     }
@@ -211,23 +206,15 @@ final class DeadHeaders {
     if (room < Headers.MAX_CACHED_BYTES) {
       headers.flush();
     }
-    removedInPass += removed;
+    contents.totals().shrinkage.removed((long) removed * Totals.HEADER_BYTES);
     count = Math.max(0, count - removed);
     save();
     return next;
   }
 
-  private void callForCompaction() {
-    if (removedInPass > 0) {
-      contents.totals().removedRowBytes += removedInPass * Totals.HEADER_BYTES;
-      removedInPass = 0;
-      save();
-    }
-  }
-
-  /** The second number tells release 0.4.0 how many items to take at once. */
+  /** Earlier releases read two more numbers: how many items to take at once, and a tally. */
   private void save() {
-    Encoder out = new Encoder().number(count).number(backlog.size()).number(removedInPass);
+    Encoder out = new Encoder().number(count).number(backlog.size()).number(0);
     replica.rows().put(KEY, out.toArray());
     show();
   }

@@ -255,6 +255,10 @@ final class Plan {
     return toFree.subList(0, Math.min(most, toFree.size()));
   }
 
+  void showRegionsTo(SmallGapFinder gaps) {
+    gaps.freed(condemned.regions(), condemned.regions().stream().mapToLong(condemned::bytes).sum());
+  }
+
   /** Counts the first regions as freed, and says whether they were the last. */
   boolean freed(int regions) {
     toFree = toFree.subList(regions, toFree.size());

@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.LongAdder;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
+import winnow.replica.compacting.Compactor;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 import winnow.store.Backlog;
@@ -43,7 +44,7 @@ public final class Purge {
   private final DeadHeaders deadHeaders;
   private final LongAdder purged;
 
-  public Purge(Replica replica, Contents contents, FreeingPlanner planner) {
+  public Purge(Replica replica, Contents contents, FreeingPlanner planner, Compactor compactor) {
     this.planner = planner;
     this.replica = replica;
     this.contents = contents;
@@ -51,7 +52,7 @@ public final class Purge {
     everyday = new Backlog<>(replica.rows(), Kinds.TO_PURGE, IdSet.class);
     bulk = new Backlog<>(replica.rows(), Kinds.TO_PURGE_IN_BULK, IdSet.class);
     missed = new Backlog<>(replica.rows(), Kinds.TO_PURGE_MISSED, IdSet.class);
-    deadHeaders = new DeadHeaders(replica, contents, this::isInBurst);
+    deadHeaders = new DeadHeaders(replica, contents, compactor, this::isInBurst);
     purged = replica.counters().get("store_purged_objects");
     contents.deaths().comeFrom(everyday::settledMs);
     contents.deaths().comeFrom(bulk::settledMs);
@@ -86,7 +87,7 @@ public final class Purge {
     }
   }
 
-  boolean isInBurst() {
+  public boolean isInBurst() {
     return bulk.size() > 0;
   }
 
@@ -189,7 +190,7 @@ public final class Purge {
       }
       contents.deaths().add(bodies.build(), replica.time().clockMs());
       countPurged(removed);
-      contents.totals().removedRowBytes += (long) removed * Totals.HEADER_BYTES;
+      contents.totals().shrinkage.removed((long) removed * Totals.HEADER_BYTES);
     }
     return left;
   }

@@ -67,12 +67,9 @@ final class RegionRewrite {
   private boolean changed;
   private long returnedBytes;
 
-  /** {@code dueMs} is on the log's clock. */
-  RegionRewrite(Replica replica, Contents contents, long dueMs) {
-    this(replica, contents, dueMs, () -> 0);
-  }
-
-  /** {@code urgency} is that of {@link Replica#paceDisk}. */
+  /**
+   * {@code dueMs} is on the log's clock, and {@code urgency} is that of {@link Replica#paceDisk}.
+   */
   RegionRewrite(Replica replica, Contents contents, long dueMs, DoubleSupplier urgency) {
     this.urgency = urgency;
     this.replica = replica;
@@ -142,9 +139,12 @@ final class RegionRewrite {
     return Repack.afterDeaths(before, before.without(dead), segments.written());
   }
 
-  /** Returns the space of dead bytes that are already erased, however little it is. */
-  void rewrite(long region) {
-    change(List.of(region), _ -> remap(Repack.whole(space.region(region), segments.written())));
+  /**
+   * Returns the space of dead bytes that are already erased, however little it is. Returns how many
+   * of the regions it had room and time for.
+   */
+  int rewrite(List<Long> regions) {
+    return change(regions, region -> remap(Repack.whole(space.region(region), segments.written())));
   }
 
   /**

@@ -7,8 +7,6 @@ import winnow.model.IdSet;
 import winnow.replica.Rows;
 import winnow.replica.RowsAhead;
 import winnow.runtime.AscendingLookups;
-import winnow.runtime.Keys;
-import winnow.store.Kinds;
 import winnow.store.Totals;
 
 /**
@@ -40,7 +38,6 @@ public final class Headers {
   private final Totals totals;
   private final @Nullable HeaderPage[] cache = new HeaderPage[CACHED_PAGES];
   private final boolean[] changed = new boolean[CACHED_PAGES];
-  private long wideBytesWritten;
   private long lastFetched;
   private int missesInOrder;
 
@@ -58,22 +55,19 @@ public final class Headers {
       long id, long version, long originalVersion, Body body, long[] refs) {
     boolean wide = refs.length > MAX_INLINE_REFS;
     Header previous = set(id, new Header(id, version, originalVersion, body, wide ? null : refs));
-    if (previous != null && previous.edited()) {
-      totals.removedRowBytes += EditRows.remove(rows, id);
+    if (previous == null) {
+      totals.shrinkage.added(Totals.HEADER_BYTES);
+    } else if (previous.edited()) {
+      totals.shrinkage.removed(EditRows.remove(rows, id));
     }
     if (wide) {
       byte[] row = Header.wideRow(refs);
-      wideBytesWritten += row.length;
+      totals.shrinkage.added(row.length);
       rows.put(Header.wideKey(id), row);
     } else if (previous != null && previous.inlineRefs() == null) {
       dropWideRefs(id);
     }
     return previous;
-  }
-
-  /** The size of all the wide lists that were written since the copy was opened. */
-  public long wideBytesWritten() {
-    return wideBytesWritten;
   }
 
   /** Makes a new version, whose edit is to be added to the {@link EditRows}. */
@@ -107,19 +101,12 @@ public final class Headers {
         dropWideRefs(id);
       }
       if (page.isEdited(id)) {
-        totals.removedRowBytes += EditRows.remove(rows, id);
+        totals.shrinkage.removed(EditRows.remove(rows, id));
       }
       page.set(id, null);
       changed[slot(page.number())] = true;
     }
     return body;
-  }
-
-  /** In a fiber: gives back the space of the saved changes to the pages between two ids. */
-  public void compact(long firstId, long lastId) {
-    rows.compact(
-        Keys.of(Kinds.HEADERS, HeaderPage.numberOf(firstId)),
-        Keys.of(Kinds.HEADERS, HeaderPage.numberOf(lastId) + 1));
   }
 
   /**
@@ -162,7 +149,7 @@ public final class Headers {
   private void dropWideRefs(long id) {
     byte[] key = Header.wideKey(id);
     byte[] row = rows.get(key);
-    totals.removedRowBytes += row == null ? 0 : row.length;
+    totals.shrinkage.removed(row == null ? 0 : row.length);
     rows.delete(key);
   }
 

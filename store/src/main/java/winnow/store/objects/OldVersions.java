@@ -341,6 +341,7 @@ public final class OldVersions {
     }
     totals.oldVersions++;
     totals.oldVersionRowBytes += row.length;
+    totals.shrinkage.added(row.length + Totals.HEADER_BYTES);
     int size = header.body().size();
     bodyBytes.add(version.replacedAt(), size);
     return new Replaced(
@@ -410,7 +411,7 @@ public final class OldVersions {
     long bytes = (long) ((double) totals.oldVersionRowBytes * versions / kept);
     totals.oldVersions = kept - versions;
     totals.oldVersionRowBytes -= bytes;
-    totals.removedRowBytes += bytes + (long) versions * Totals.HEADER_BYTES;
+    totals.shrinkage.removed(bytes + (long) versions * Totals.HEADER_BYTES);
   }
 
   private boolean isDue(Notice.Tick time) {

@@ -72,17 +72,6 @@ public final class BlockStore {
     return delta == null ? base : PackedRows.present(base, new PackedRows(delta));
   }
 
-  /** In a fiber: gives back the space of the replaced bases whose bounds lie between two ids. */
-  public static void compactBases(Rows stored, long first, long last) {
-    stored.compact(Keys.of(BASE, first), keyAfter(BASE, last));
-  }
-
-  /** In a fiber: gives back the space of everything else that the index has replaced. */
-  public static void compactAllButBases(Rows stored) {
-    stored.compact(Keys.of(Rows.FIRST_KIND), Keys.of(BASE));
-    stored.compact(Keys.after(BASE), Keys.after('z'));
-  }
-
   private static byte[] keyAfter(char kind, long bound) {
     return bound == LAST ? Keys.after(kind) : Keys.of(kind, bound + 1);
   }

@@ -7,14 +7,17 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import winnow.collector.index.IndexAhead;
 import winnow.collector.index.IndexHeader;
 import winnow.collector.index.Row;
 import winnow.collector.index.RowTable;
+import winnow.collector.index.block.BlockStore;
 import winnow.model.IdSet;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
+import winnow.replica.compacting.Compactor;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Slice;
 
@@ -55,19 +58,13 @@ public final class RowRemoval {
               Slice.awaitIdle(replica, sinceMs + IDLE_FOR_MS, BLOCKS_A_LONG_SLICE),
           4 << 20);
 
-  /** A removal is worth a compaction of its own if it takes so many rows, and one in so many. */
-  private static final int LARGE_ROWS = 16_384;
-
-  private static final int LARGE_SHARE = 20;
-
   private final Replica replica;
   private final RowTable rows;
   private final DeadRows unreleased;
   private final DeadRows released;
   private final ReleaseParking parking;
   private final IndexAhead blocks;
-  private final IndexHeader census;
-  private final Compaction compaction;
+  private final Compactor compactor;
   private final Consumer<List<Row>> removed;
   private final Runnable afterBatch;
 
@@ -78,8 +75,7 @@ public final class RowRemoval {
       DeadRows released,
       ReleaseParking parking,
       IndexAhead blocks,
-      IndexHeader census,
-      Compaction compaction,
+      Compactor compactor,
       Consumer<List<Row>> removed,
       Runnable afterBatch) {
     this.replica = replica;
@@ -88,36 +84,34 @@ public final class RowRemoval {
     this.released = released;
     this.parking = parking;
     this.blocks = blocks;
-    this.census = census;
     this.removed = removed;
     this.afterBatch = afterBatch;
-    this.compaction = compaction;
+    this.compactor = compactor;
   }
 
   public void start() {
     replica.loop().repeat(CHECK_MS, this::turn);
+    compactor.start(() -> isLarge(unreleased.rows() + released.rows()), _ -> {});
   }
 
   private void turn() {
     parking.deadRowsChanged();
-    while (parking.expectsMore() && !isLarge()) {
+    while (parking.expectsMore()) {
       replica.loop().sleep(RELEASES_POLL_MS);
     }
-    boolean isIdle = ofWhollyReleasedSets().isEmpty() && parking.parked().isEmpty();
-    if (isIdle || RowRoom.forRewriting(replica) <= 0) {
-      compaction.runIfWorthIt();
-    } else if (isLarge()) {
-      replica.rewriteAlone(() -> new Pass(ALONE).run().finish());
+    long dead = ofWhollyReleasedSets().stream().mapToLong(DeadRows.Batch::size).sum();
+    if ((dead == 0 && parking.parked().isEmpty()) || RowRoom.forRewriting(replica) <= 0) {
+      return;
+    }
+    if (isLarge(dead)) {
+      compactor.follow(BlockStore.BASE, trail -> new Pass(ALONE, trail).run());
     } else {
-      var _ = new Pass(AT_LEISURE).run();
-      compaction.runIfWorthIt();
+      new Pass(AT_LEISURE, null).run();
     }
   }
 
-  /** Such a removal does not wait for other partitions' releases, since those take space too. */
-  private boolean isLarge() {
-    long dead = ofWhollyReleasedSets().stream().mapToLong(DeadRows.Batch::size).sum();
-    return dead > LARGE_ROWS && dead * LARGE_SHARE > census.rows();
+  private boolean isLarge(long deadRows) {
+    return compactor.isLarge(deadRows * IndexHeader.ROW_BYTES);
   }
 
   /** A set's releases change the same blocks as its removal, which then rewrites each only once. */
@@ -141,26 +135,30 @@ public final class RowRemoval {
   /** Goes once through the blocks of the released rows and the parked releases, in order. */
   private final class Pass {
     private final ParkedReleases.Backlog backlog = parking.parked().backlog();
-    private final Compaction.Trail trail = compaction.follow(rows);
     private final IdSet dead = new IdSet();
 
     /** The unfinished batches, by their last ids. */
     private final NavigableMap<Long, DeadRows.Batch> batches = new TreeMap<>();
 
     private final Allowance allowance;
+    private final Compactor.@Nullable Trail trail;
     private long oldestMs = replica.time().clockMs();
 
-    Pass(Allowance allowance) {
+    Pass(Allowance allowance, Compactor.@Nullable Trail trail) {
+      this.trail = trail;
       this.allowance = allowance;
     }
 
     /**
      * In a fiber. It ends early if the disk has no room. A batch that is cut short is done again.
      */
-    Compaction.Trail run() {
+    void run() {
       gather();
       IdSet rest = dead.copy();
       rest.addAll(backlog.survivors());
+      if (trail != null) {
+        trail.expect(rest.size());
+      }
       RowsAhead ahead = blocks.over(rest);
       for (long unreported = rest.size(); !rest.isEmpty() && purgeSome(rest, ahead); ) {
         if (unreported - rest.size() >= REPORTED_ROWS) {
@@ -172,7 +170,6 @@ public final class RowRemoval {
       if (rest.isEmpty()) {
         parking.parked().forget(backlog);
       }
-      return trail;
     }
 
     private void gather() {
@@ -197,20 +194,23 @@ public final class RowRemoval {
         return false;
       }
       long first = rest.next(0);
+      long before = rest.size();
       List<Row> gone = new ArrayList<>();
       long bound;
       do {
-        bound = rows.purgeBlock(rest, dead, gone::add);
+        bound = rows.purgeBlock(rest, dead, trail != null, gone::add);
       } while (!rest.isEmpty()
           && ahead.covers(rest.next(0))
           && !cramped
-          && !trail.isFull()
+          && (trail == null || !trail.isFullWith(before - rest.size()))
           && slice.hasRoom());
       removed.accept(gone);
       Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);
       finished.clear();
-      trail.passed(first, bound);
+      if (trail != null) {
+        trail.passed(before - rest.size(), first, bound);
+      }
       return true;
     }
   }

@@ -8,11 +8,18 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.index.block.BlockStore;
 import winnow.model.Ids;
 import winnow.model.Role;
 import winnow.model.log.CollectorRecord;
+import winnow.replica.compacting.Compactor;
+import winnow.runtime.KeyValueReader;
+import winnow.runtime.KeyValues;
+import winnow.runtime.Keys;
 import winnow.simulator.cluster.Layout;
+import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
+import winnow.world.MemoryDisk;
 import winnow.world.RequestNames;
 
 /** What the purge of a large set costs the collectors. */
@@ -53,6 +60,55 @@ class IndexPurgeStoriesTest {
     assertThat(story.diskBytes(Role.COLLECTOR)).isLessThan(before * 8 / 10);
     assertThat(story.counted("index_dead_rows")).isZero();
     assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
+  }
+
+  @Test
+  void theIndexLosesTheRowsOfOneObjectInForty() {
+    Story story = new Story(1, new Layout(1, 0, 1, 1, 1, 1, Story.GRACE_MS, SMALL_CACHE));
+    story.world.tune(new Compactor.Tuning(0));
+    int objects = 60_000;
+    long lowest = story.ask(() -> story.client.allocate(objects));
+    long top = story.child(ROOT);
+    for (long first = lowest; first < lowest + objects; first += 6_000) {
+      long from = first;
+      story.commit(
+          draft -> {
+            for (long run = from; run < from + 6_000; run += 6) {
+              draft.create(run).link((run - lowest) / 6 % 40 == 0 ? top : ROOT, run);
+              for (long id = run + 1; id < run + 6; id++) {
+                draft.create(id).link(run, id);
+              }
+            }
+          });
+    }
+    story.world.runFor(10 * Story.GRACE_MS);
+    long before = blockBytes(story);
+
+    story.unlink(ROOT, top);
+    story.world.runUntil(() -> story.counted("index_dead_rows") > 0);
+    story.world.runUntil(() -> story.counted("index_dead_rows") == 0);
+    story.world.runFor(10_000);
+
+    assertThat(story.counted("index_compactions")).isPositive();
+    assertThat(blockBytes(story)).isLessThan(before * 98 / 100);
+    assertThat(story.ask(story.client::unjudgedAudit).examples()).isEmpty();
+  }
+
+  /** The size of the one collector's blocks and deltas. It restarts that collector. */
+  private static long blockBytes(Story story) {
+    Node collector = story.fleet.nodes(Role.COLLECTOR).getFirst();
+    collector.machine().kill();
+    MemoryDisk disk = collector.machine().disk();
+    long bytes = 0;
+    try (KeyValues table = disk.openKeyValues(disk.tables("partitions").getLast());
+        KeyValueReader.Scan scan =
+            table.scan(Keys.of(BlockStore.BASE), Keys.after(BlockStore.DELTA))) {
+      while (scan.next()) {
+        bytes += scan.value().length;
+      }
+    }
+    collector.start();
+    return bytes;
   }
 
   @Test
