@@ -22,6 +22,14 @@ public interface PartitionState<S> {
   }
 
   /**
+   * Shows it the rest of a pull once a share has a large {@link #expansionOf expansion}, so that
+   * they can share the work. What it returns is run once the pull is applied.
+   */
+  default Runnable expect(List<S> shares) {
+    return () -> {};
+  }
+
+  /**
    * Called if the table is cold, with the shares that are about to be applied, and ids that {@link
    * #reclaim} may soon be given.
    *

@@ -21,6 +21,19 @@ import winnow.store.repair.Bodies;
 /** Tells a gateway what edits would do, so that it need not fetch the lists. */
 record EditTrials(Replica replica, Contents contents, Bodies bodies) {
   StoreCalls.Tried answer(StoreCalls.TryEdits request) {
+    List<Runnable> expectations =
+        request.edits().stream()
+            .filter(ListEdits::searches)
+            .map(edit -> contents.edits().expect(edit.id(), ListEdits.searchedBy(edit)))
+            .toList();
+    try {
+      return tryAll(request);
+    } finally {
+      expectations.forEach(Runnable::run);
+    }
+  }
+
+  private StoreCalls.Tried tryAll(StoreCalls.TryEdits request) {
     replica.awaitPosition(request.need());
     LongSet searched =
         LongOpenHashSet.toSet(
@@ -49,7 +62,7 @@ record EditTrials(Replica replica, Contents contents, Bodies bodies) {
       bytes += header.body().size();
       int width = contents.edits().widthOf(header);
       refs += width;
-      if (ListEdits.searches(edit) && !contents.edits().hasInMemory(header)) {
+      if (contents.edits().readsListFor(edit, header)) {
         widestLoaded = Math.max(widestLoaded, width);
       }
       if (bytes > request.maxBytes() || refs > Api.MAX_REPLACED_REFS) {

@@ -209,6 +209,17 @@ final class Store implements PartitionState<StoreKind.Writes> {
   }
 
   @Override
+  public Runnable expect(List<StoreKind.Writes> shares) {
+    List<Runnable> expectations =
+        shares.stream()
+            .flatMap(it -> it.writes().stream())
+            .filter(write -> write.isEdit() && write.previousRefs().length > 0)
+            .map(edit -> contents.edits().expect(edit.id(), edit.previousRefs()))
+            .toList();
+    return () -> expectations.forEach(Runnable::run);
+  }
+
+  @Override
   public Runnable readingAhead(List<StoreKind.Writes> shares, IdSet dying) {
     long[] ids = shares.stream().flatMap(it -> it.writes().stream()).mapToLong(Write::id).toArray();
     LongSet needed =

@@ -28,11 +28,18 @@ public final class ReplacedRefs {
   private final MemoryTurns few;
   private final MemoryTurns many;
 
+  /**
+   * Edits that search lists keep their turns while they wait for busy stores, so they queue apart
+   * too.
+   */
+  private final MemoryTurns searching;
+
   public ReplacedRefs(Heap heap) {
     long bytes = Math.max(LEAST_BYTES, heap.part(PARTS_OF_THE_HEAP));
     // The gateway's limit on calls bounds those that wait.
     few = new MemoryTurns(bytes);
     many = new MemoryTurns(bytes);
+    searching = new MemoryTurns(bytes / 2);
   }
 
   /** One validation, and the ledger's answer to it. */
@@ -48,10 +55,11 @@ public final class ReplacedRefs {
 
   /** In a fiber: returns the pass's outcome. */
   <T> T run(Loop loop, Api.Transaction transaction, int partitions, Pass<T> pass) {
+    MemoryTurns small = searchesAList(transaction) ? searching : few;
     for (long refs = guess(transaction, partitions); ; refs *= GROWTH) {
       long most = Math.min(refs, Api.MAX_REPLACED_REFS);
       Optional<T> outcome =
-          (most < MANY_REFS ? few : many)
+          (most < MANY_REFS ? small : many)
               .inTurn(
                   loop,
                   BYTES_A_REF * most,
@@ -70,6 +78,13 @@ public final class ReplacedRefs {
    */
   static long editedBytes(long maxRefs) {
     return maxRefs < Api.MAX_REPLACED_REFS ? Long.BYTES * maxRefs : Api.MAX_COMMIT_BYTES;
+  }
+
+  private static boolean searchesAList(Api.Transaction transaction) {
+    return !transaction.edits().isEmpty()
+        && transaction.edits().stream()
+            .map(NewObjects.of(transaction)::leaveOutOf)
+            .anyMatch(edit -> edit.add().length + edit.drop().length > 0);
   }
 
   /** A write mostly leaves a list about as long as it was. */

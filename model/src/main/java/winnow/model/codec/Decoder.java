@@ -76,11 +76,31 @@ public final class Decoder {
 
   public long[] numbers(long base) {
     long[] values = new long[count()];
-    for (int i = 0; i < values.length; i++) {
-      base += signed();
-      values[i] = base;
-    }
+    numbers(base, values, values.length);
     return values;
+  }
+
+  /** The next so many of such a list, whose count has been read. {@code base} is the one before. */
+  public void numbers(long base, long[] into, int count) {
+    // Most steps take a byte or two, and a position in a field would make those twice as slow.
+    byte[] bytes = buffer;
+    int next = at;
+    for (int i = 0; i < count; i++) {
+      long value;
+      if (next < bytes.length && bytes[next] >= 0) {
+        value = bytes[next++];
+      } else if (next + 1 < bytes.length && bytes[next + 1] >= 0) {
+        value = (bytes[next] & 0x7F) | bytes[next + 1] << 7;
+        next += 2;
+      } else {
+        at = next;
+        value = number();
+        next = at;
+      }
+      base += (value >>> 1) ^ -(value & 1);
+      into[i] = base;
+    }
+    at = next;
   }
 
   public IdSet ids() {

@@ -167,6 +167,12 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
     return state().readingAhead(records.shares(), records.dying());
   }
 
+  Runnable showAhead(Consumer<BatchSplitter.Receiver<S>> deliver) {
+    RecordsAhead<S> records = new RecordsAhead<>(sweeps);
+    deliver.accept(records);
+    return state().expect(records.shares());
+  }
+
   /** The log holds nothing more for this partition up to {@code tid}. */
   void skipTo(long tid) {
     if (!outdated && !resting) {

@@ -1,6 +1,7 @@
 package winnow.replica.partition;
 
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -30,6 +31,7 @@ import winnow.replica.partition.generation.StandIn;
 import winnow.replica.partition.reclaimed.ReclaimedIds;
 import winnow.replica.partition.rows.Overlay;
 import winnow.replica.routing.RoutingCalls;
+import winnow.replica.stream.BatchSplitter;
 import winnow.replica.stream.StreamCalls;
 import winnow.runtime.Counters;
 import winnow.runtime.Damaged;
@@ -203,10 +205,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     scope
         .fork(
             () -> {
-              applier
-                  .readingAhead(
-                      to -> lane.pieces().deliver(records.pieces(), partition(), position(), to))
-                  .run();
+              applier.readingAhead(deliveryOf(records)).run();
               return true;
             })
         .whenDone(() -> done.complete(true));
@@ -216,12 +215,21 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   /** In a fiber of the lane: applies an answer to a pull that named this copy's position. */
   void apply(StreamCalls.Records records, boolean stillBehind) {
     Expansion wanted = Expansion.NONE;
+    List<Runnable> whenApplied = new ArrayList<>();
     do {
+      if (whenApplied.isEmpty() && wanted.memoryBytes() > SMALL_EXPANSION_BYTES) {
+        scope.run(() -> whenApplied.add(applier.showAhead(deliveryOf(records))));
+      }
       wanted = takeStep(records, stillBehind, wanted);
       if (applier.isResting()) {
         lane.loop().giveWay();
       }
     } while (applier.isResting() && !isStopped());
+    whenApplied.forEach(Runnable::run);
+  }
+
+  private Consumer<BatchSplitter.Receiver<S>> deliveryOf(StreamCalls.Records records) {
+    return to -> lane.pieces().deliver(records.pieces(), partition(), position(), to);
   }
 
   /** Waits for what the next share takes, applies what fits, and returns what the rest wants. */

@@ -6,36 +6,63 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import winnow.model.SortedIds;
 import winnow.model.log.DroppedLinks;
 import winnow.model.message.Api;
 import winnow.model.message.StoreCalls;
 import winnow.store.objects.OldList.Change;
 
-/** An object's newest references, in memory. */
+/** An object's newest references in memory, or an excerpt that has the places of some ids. */
 final class EditableList {
   /** The old version of a larger edit does not say what that added. */
   private static final int MOST_IDS_NOTED = 1_024;
 
   private final ListIndex refs;
 
+  /** The ids that an excerpt can answer for. It is null for a whole list. */
+  private final @Nullable LongSet known;
+
+  /** How many excerpts of this list were read in a row, with this one. */
+  private final int scans;
+
   /** The version that has these references. */
   long version;
 
   EditableList(long[] newest) {
-    refs = new ListIndex(newest);
+    this(new ListIndex(newest), null, 0);
+  }
+
+  EditableList(ListIndex refs, @Nullable LongSet known, int scans) {
+    this.refs = refs;
+    this.known = known;
+    this.scans = scans;
+  }
+
+  boolean isWhole() {
+    return known == null;
+  }
+
+  int scans() {
+    return scans;
+  }
+
+  /** Whether it can try or apply an edit that looks for these ids. */
+  boolean knows(long[] ids) {
+    return known == null || Arrays.stream(ids).allMatch(known::contains);
   }
 
   int width() {
     return refs.width();
   }
 
+  /** Only if it is whole. */
   long[] toArray() {
     return refs.toArray();
   }
 
   int bytes() {
-    return 256 + refs.bytes();
+    return 256 + refs.bytes() + (known == null ? 0 : 3 * Long.BYTES * known.size());
   }
 
   /** What the edit would do. The answer has no body. */

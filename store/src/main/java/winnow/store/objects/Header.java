@@ -1,5 +1,7 @@
 package winnow.store.objects;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.model.codec.Codec;
 import winnow.model.codec.Decoder;
@@ -56,6 +58,12 @@ public record Header(
       return EditRows.read(rows, id).applyTo(REFS.decode(readWideRow(rows)));
     }
     return replaced == null ? REFS.decode(readWideRow(rows)) : OldRefs.read(rows, replaced);
+  }
+
+  /** Where some ids are among a newest version's references, which are not inline. */
+  ListIndex excerpt(KeyValueReader rows, LongSet wanted) {
+    List<OldList.Change> edits = edited ? EditRows.read(rows, id).changes() : List.of();
+    return ListExcerpt.read(readWideRow(rows), OldList.Net.of(edits), wanted);
   }
 
   /** How many there are, without decoding them. */

@@ -1,8 +1,16 @@
 package winnow.store.objects;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import winnow.model.message.Api;
 import winnow.model.message.StoreCalls;
 import winnow.replica.Expansion;
@@ -14,6 +22,9 @@ import winnow.store.objects.OldList.Change;
 /**
  * Tries and applies edits on one copy. A narrow list is just written again. A wide one gains one of
  * its {@link EditRows}, and is written whole only once those are many.
+ *
+ * <p>A wide list that is not in memory is scanned for the ids that are about to be needed. It is
+ * loaded whole only if that keeps happening.
  */
 public final class ListEdits {
   /**
@@ -25,6 +36,9 @@ public final class ListEdits {
   private static final long DISK_BYTES_A_REF = 16;
   private static final int MOST_SHAPES = 1_024;
 
+  /** Loading a list costs about half as much as so many scans, and pushes others out of memory. */
+  private static final int SCANS_BEFORE_LOADING = 16;
+
   private final Rows rows;
   private final Headers headers;
   private final OldVersions oldVersions;
@@ -33,6 +47,9 @@ public final class ListEdits {
   private final LongAdder loaded;
   private final Long2ObjectLinkedOpenHashMap<ListShape> shapes =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  /** By object, the ids that edits will soon look for. Arrays are equal only to themselves. */
+  private final SetMultimap<Long, long[]> expected = HashMultimap.create();
 
   public ListEdits(
       Replica replica, Headers headers, OldVersions oldVersions, EditableLists inMemory) {
@@ -57,7 +74,20 @@ public final class ListEdits {
           width,
           new byte[0]);
     }
-    return listOf(newest).effectOf(edit, newest.version());
+    return listOf(newest, searchedBy(edit)).effectOf(edit, newest.version());
+  }
+
+  /**
+   * Has every scan of the object's list find these ids too, so that edits which wait share one.
+   * Returns what ends that.
+   */
+  public Runnable expect(long id, long[] ids) {
+    expected.put(id, ids);
+    return () -> expected.remove(id, ids);
+  }
+
+  public static long[] searchedBy(Api.Edit edit) {
+    return Longs.concat(edit.add(), edit.drop());
   }
 
   /** The most that applying an edit to this version takes. */
@@ -83,37 +113,35 @@ public final class ListEdits {
   public void apply(Header newest, long tid, Body body, Change change) {
     long id = newest.id();
     ListShape old = shapeOf(newest);
+    Supplier<long[]> stored = () -> Objects.requireNonNull(headers.get(id)).refs(rows);
     ListShape appended = old.edited(tid, old.width() + change.added().length, change);
     if (change.dropped().length == 0
         && staysApart(appended)
         && inMemory.find(this, newest) == null) {
       keepApart(newest, body, change, appended);
       oldVersions.keep(
-          newest,
-          tid,
-          EditableList.beforeAppending(change, old.width()),
-          appended.width(),
-          () -> Objects.requireNonNull(headers.get(id)).refs(rows));
+          newest, tid, EditableList.beforeAppending(change, old.width()), appended.width(), stored);
       return;
     }
-    EditableList list = listOf(newest);
+    EditableList list = listOf(newest, change.dropped());
     OldList before = list.apply(change);
     ListShape edited = old.edited(tid, list.width(), change);
     if (staysApart(edited)) {
       keepApart(newest, body, change, edited);
       inMemory.keep(this, id, tid, list);
     } else {
-      long[] refs = list.toArray();
+      long[] refs =
+          list.isWhole() ? list.toArray() : Change.applyAll(newest.refs(rows), List.of(change));
       headers.write(id, tid, 0, body, refs);
       if (isWide(list)) {
         remember(id, ListShape.whole(tid, refs.length));
-        inMemory.keep(this, id, tid, new EditableList(refs));
+        inMemory.keep(this, id, tid, list.isWhole() ? new EditableList(refs) : list);
       } else {
         inMemory.forget(this, id);
         before = before.alone(refs);
       }
     }
-    oldVersions.keep(newest, tid, before, list.width(), list::toArray);
+    oldVersions.keep(newest, tid, before, list.width(), list.isWhole() ? list::toArray : stored);
   }
 
   private boolean staysApart(ListShape shape) {
@@ -133,7 +161,7 @@ public final class ListEdits {
     headers.write(newest.id(), newest.version(), newest.originalVersion(), newest.body(), refs);
   }
 
-  /** Whether trying the edit takes the object's whole list. */
+  /** Whether trying the edit searches the object's list. */
   public static boolean searches(Api.Edit edit) {
     return edit.add().length + edit.drop().length > 0;
   }
@@ -145,7 +173,14 @@ public final class ListEdits {
   }
 
   public boolean hasInMemory(Header newest) {
-    return newest.inlineRefs() == null && inMemory.find(this, newest) != null;
+    EditableList list = newest.inlineRefs() == null ? inMemory.find(this, newest) : null;
+    return list != null && list.isWhole();
+  }
+
+  /** Whether trying the edit has to read the object's list. */
+  public boolean readsListFor(Api.Edit edit, Header newest) {
+    EditableList list = inMemory.find(this, newest);
+    return searches(edit) && (list == null || !list.knows(searchedBy(edit)));
   }
 
   public void close() {
@@ -175,14 +210,24 @@ public final class ListEdits {
     }
   }
 
-  private EditableList listOf(Header newest) {
+  /** It has at least the places of these ids. */
+  private EditableList listOf(Header newest, long[] ids) {
     EditableList list = inMemory.find(this, newest);
-    if (list == null) {
+    if (list != null && list.knows(ids)) {
+      return list;
+    }
+    int scans = list == null ? 0 : list.scans();
+    boolean isNarrow = newest.inlineRefs() != null || widthOf(newest) < tuning.leastWidth();
+    if (isNarrow || scans >= SCANS_BEFORE_LOADING) {
       list = new EditableList(newest.refs(rows));
-      if (isWide(list)) {
-        loaded.increment();
-        inMemory.keep(this, newest.id(), newest.version(), list);
-      }
+    } else {
+      LongSet wanted = new LongOpenHashSet(ids);
+      expected.get(newest.id()).forEach(more -> wanted.addAll(LongArrayList.wrap(more)));
+      list = new EditableList(newest.excerpt(rows, wanted), wanted, scans + 1);
+    }
+    if (isWide(list)) {
+      loaded.increment();
+      inMemory.keep(this, newest.id(), newest.version(), list);
     }
     return list;
   }

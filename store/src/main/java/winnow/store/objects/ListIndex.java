@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A list of ids that finds, appends and removes an id at the same cost at any width.
@@ -12,12 +13,19 @@ import java.util.function.IntConsumer;
  * <p>An id keeps the <em>slot</em> that it was appended to, and a removed one leaves a gap. Its
  * <em>place</em> in the list is its slot less the gaps before it. The slots of one hash are
  * chained, so a list that repeats an id a million times is indexed as quickly as any other.
+ *
+ * <p>It may hold only some of the slots, as a {@link ListExcerpt} finds them.
  */
 final class ListIndex {
   private static final int SLOTS_A_CHAIN = 8;
   private static final int END = -1;
 
   private final LongArrayList ids;
+
+  /** The slot of each of the ids, or null if it has all slots. */
+  private final @Nullable IntArrayList heldSlots;
+
+  private int slotCount;
   private final IntArrayList nextInChain;
   private final int[] firstInChain;
 
@@ -25,23 +33,31 @@ final class ListIndex {
   private final IntArrayList gaps = new IntArrayList();
 
   ListIndex(long[] list) {
+    this(list, null, list.length);
+  }
+
+  ListIndex(long[] list, @Nullable IntArrayList heldSlots, int width) {
+    this.heldSlots = heldSlots;
+    slotCount = width;
     int room = list.length + list.length / 32;
     ids = new LongArrayList(room);
     nextInChain = new IntArrayList(room);
     firstInChain = new int[HashCommon.nextPowerOfTwo(1 + list.length / SLOTS_A_CHAIN)];
     Arrays.fill(firstInChain, END);
-    append(list);
+    chain(list);
   }
 
   int width() {
-    return ids.size() - gaps.size();
+    return slotCount - gaps.size();
   }
 
   int bytes() {
     return Long.BYTES * ids.elements().length
-        + Integer.BYTES * (nextInChain.elements().length + firstInChain.length + gaps.size());
+        + Integer.BYTES * (nextInChain.elements().length + firstInChain.length + gaps.size())
+        + (heldSlots == null ? 0 : Integer.BYTES * heldSlots.elements().length);
   }
 
+  /** Only if it has all slots. */
   long[] toArray() {
     long[] list = new long[width()];
     for (int gap = 0, from = 0; gap <= gaps.size(); gap++) {
@@ -63,14 +79,18 @@ final class ListIndex {
         high = middle;
       }
     }
-    return ids.getLong(place + low);
+    int slot = place + low;
+    return ids.getLong(
+        heldSlots == null
+            ? slot
+            : Arrays.binarySearch(heldSlots.elements(), 0, heldSlots.size(), slot));
   }
 
   /** Visits every place that holds the id, in no order. */
   void forEachPlaceOf(long id, IntConsumer visitor) {
-    for (int slot = firstInChain[chainOf(id)]; slot != END; slot = nextInChain.getInt(slot)) {
-      if (ids.getLong(slot) == id) {
-        visitor.accept(slot - gapsBefore(slot));
+    for (int at = firstInChain[chainOf(id)]; at != END; at = nextInChain.getInt(at)) {
+      if (ids.getLong(at) == id) {
+        visitor.accept(slotOf(at) - gapsBefore(slotOf(at)));
       }
     }
   }
@@ -78,19 +98,31 @@ final class ListIndex {
   /** How many places hold the id. */
   int count(long id) {
     int count = 0;
-    for (int slot = firstInChain[chainOf(id)]; slot != END; slot = nextInChain.getInt(slot)) {
-      count += ids.getLong(slot) == id ? 1 : 0;
+    for (int at = firstInChain[chainOf(id)]; at != END; at = nextInChain.getInt(at)) {
+      count += ids.getLong(at) == id ? 1 : 0;
     }
     return count;
   }
 
   void append(long[] added) {
+    for (int i = 0; heldSlots != null && i < added.length; i++) {
+      heldSlots.add(slotCount + i);
+    }
+    slotCount += added.length;
+    chain(added);
+  }
+
+  private void chain(long[] added) {
     for (long id : added) {
       int chain = chainOf(id);
       nextInChain.add(firstInChain[chain]);
       firstInChain[chain] = ids.size();
       ids.add(id);
     }
+  }
+
+  private int slotOf(int at) {
+    return heldSlots == null ? at : heldSlots.getInt(at);
   }
 
   /** Removes these ids wherever they are. */
@@ -120,16 +152,16 @@ final class ListIndex {
   private void unchain(long id, IntArrayList slots) {
     int chain = chainOf(id);
     int previous = END;
-    for (int slot = firstInChain[chain]; slot != END; slot = nextInChain.getInt(slot)) {
-      if (ids.getLong(slot) != id) {
-        previous = slot;
+    for (int at = firstInChain[chain]; at != END; at = nextInChain.getInt(at)) {
+      if (ids.getLong(at) != id) {
+        previous = at;
         continue;
       }
-      slots.add(slot);
+      slots.add(slotOf(at));
       if (previous == END) {
-        firstInChain[chain] = nextInChain.getInt(slot);
+        firstInChain[chain] = nextInChain.getInt(at);
       } else {
-        nextInChain.set(previous, nextInChain.getInt(slot));
+        nextInChain.set(previous, nextInChain.getInt(at));
       }
     }
   }

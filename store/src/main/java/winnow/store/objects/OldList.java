@@ -43,26 +43,35 @@ public record OldList(long[] own, List<Shared> shared, DroppedLinks dropped, Lis
 
     /** The list after all these changes, which are in order. It costs one pass over the list. */
     public static long[] applyAll(long[] refs, List<Change> changes) {
-      LongSet appended = new LongLinkedOpenHashSet();
-      LongSet removed = new LongOpenHashSet();
-      for (Change change : changes) {
-        for (long id : change.dropped) {
-          if (!appended.remove(id)) {
-            removed.add(id);
-          }
-        }
-        for (long id : change.added) {
-          appended.add(id);
+      Net net = Net.of(changes);
+      IdFilter filter = new IdFilter(net.removed());
+      LongArrayList result = new LongArrayList(refs.length + net.appended().size());
+      for (long id : refs) {
+        if (!filter.mayHave(id) || !net.removed().contains(id)) {
+          result.add(id);
         }
       }
-      LongArrayList result = new LongArrayList(refs.length + appended.size());
-      result.addElements(0, refs);
-      if (!removed.isEmpty()) {
-        result.removeAll(removed);
-      }
-      result.addAll(appended);
+      result.addAll(net.appended());
       result.trim();
       return result.elements();
+    }
+  }
+
+  /** What a series of changes comes to: it removes ids from a list, and then appends others. */
+  record Net(LongSet removed, LongSet appended) {
+    static Net of(List<Change> changes) {
+      Net net = new Net(new LongOpenHashSet(), new LongLinkedOpenHashSet());
+      for (Change change : changes) {
+        for (long id : change.dropped()) {
+          if (!net.appended.remove(id)) {
+            net.removed.add(id);
+          }
+        }
+        for (long id : change.added()) {
+          net.appended.add(id);
+        }
+      }
+      return net;
     }
   }
 

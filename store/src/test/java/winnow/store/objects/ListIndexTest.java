@@ -2,9 +2,12 @@ package winnow.store.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +45,64 @@ class ListIndexTest {
                 IntStream.range(0, plain.size()).filter(i -> plain.getLong(i) == id).toArray());
       }
     }
+  }
+
+  @Test
+  void anExcerptEditsItsIdsAsTheWholeListDoes() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      long ids = 1 + random.nextLong(1L << random.nextInt(1, 24));
+      long[] stored = random.longs(random.nextInt(3_000), 0, ids).toArray();
+      long[] some =
+          LongStream.concat(LongStream.of(stored).limit(9), random.longs(9, 0, ids)).toArray();
+      LongOpenHashSet wanted = new LongOpenHashSet(some);
+      EditableList whole = new EditableList(stored);
+      List<OldList.Change> earlier = new ArrayList<>();
+      for (int i = random.nextInt(8); i > 0; i--) {
+        earlier.add(changeOf(whole, someEdit(random, whole.toArray(), some)));
+        whole.apply(earlier.getLast());
+      }
+      var excerpt =
+          new EditableList(
+              ListExcerpt.read(Header.wideRow(stored), OldList.Net.of(earlier), wanted), wanted, 1);
+
+      for (int i = 0; i < 10; i++) {
+        Api.Edit edit = someEdit(random, some, some);
+        assertThat(excerpt.effectOf(edit, 1))
+            .usingRecursiveComparison()
+            .isEqualTo(whole.effectOf(edit, 1));
+        long[] added = Longs.concat(changeOf(whole, edit).added(), new long[] {ids + i});
+        var change = new OldList.Change(added, changeOf(whole, edit).dropped());
+        assertThat(excerpt.apply(change)).usingRecursiveComparison().isEqualTo(whole.apply(change));
+      }
+    }
+  }
+
+  @Test
+  void anExcerptOfAWideListIsSmall() {
+    byte[] row = Header.wideRow(LongStream.range(0, 1_000_000).toArray());
+
+    ListIndex excerpt =
+        ListExcerpt.read(row, OldList.Net.of(List.of()), LongOpenHashSet.of(700_000));
+
+    assertThat(excerpt.width()).isEqualTo(1_000_000);
+    assertThat(excerpt.get(699_999)).isEqualTo(699_999);
+    assertThat(excerpt.bytes()).isLessThan(1_000);
+  }
+
+  private static Api.Edit someEdit(Random random, long[] toDrop, long[] toAdd) {
+    return new Api.Edit(1, someOf(random, toAdd), someOf(random, toDrop));
+  }
+
+  private static long[] someOf(Random random, long[] ids) {
+    return ids.length == 0
+        ? ids
+        : random.ints(random.nextInt(4), 0, ids.length).mapToLong(at -> ids[at]).toArray();
+  }
+
+  private static OldList.Change changeOf(EditableList list, Api.Edit edit) {
+    StoreCalls.Effect effect = list.effectOf(edit, 1);
+    return new OldList.Change(effect.added(), effect.dropped());
   }
 
   /** It takes under a second. Moving the first id's gaps for each of the second's took minutes. */

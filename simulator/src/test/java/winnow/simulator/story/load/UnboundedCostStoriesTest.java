@@ -1,10 +1,12 @@
 package winnow.simulator.story.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
@@ -15,6 +17,7 @@ import winnow.replica.routing.RoutingCalls;
 import winnow.simulator.cluster.Layout;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.story.Story;
+import winnow.world.RequestNames;
 
 /** Steps that could take more than they are charged for. */
 class UnboundedCostStoriesTest {
@@ -52,6 +55,53 @@ class UnboundedCostStoriesTest {
     assertThat(story.counted("store_lists_loaded")).isZero();
   }
 
+  /** The two lists do not fit in a store's memory together. */
+  @Test
+  void aStoreThatIsBehindReadsEachListOnceForAllItsEdits() {
+    long[] documents = LongStream.generate(() -> story.child(Story.ROOT)).limit(6).toArray();
+    long[] lists = {wideList(600_000, documents), wideList(600_000, documents)};
+    Node store = story.fleet.nodes(Role.STORE).getLast();
+    store.saveBeforeStopping();
+    store.machine().crash();
+    for (long document : documents) {
+      for (long list : lists) {
+        story.ask(() -> story.client.commit(drop(list, document)));
+      }
+    }
+
+    store.machine().setHeapBytes(256 << 20);
+    store.start();
+    story.rest.await("health", () -> story.client.status().healthy());
+
+    assertThat(store.counter("store_lists_loaded")).isEqualTo(lists.length);
+  }
+
+  @Test
+  void editsThatWaitForTheStoresHoldUpNoOtherCommitAtTheGateway() {
+    long list = wideList(1_000);
+    Node gateway = story.fleet.nodes(Role.GATEWAY).getFirst();
+    gateway.machine().setHeapBytes(64 << 20);
+    story.restart(List.of(gateway));
+    story.child(Story.ROOT);
+    story.world.wires().drop(it -> RequestNames.is("TryEdits", it.request()));
+    for (int i = 1; i <= 400; i++) {
+      Api.Transaction edit = drop(list, i);
+      var _ = story.client.loop().fork(() -> story.client.commit(edit));
+    }
+    story.world.runFor(100);
+    long beganMs = story.client.loop().millis();
+
+    story.child(Story.ROOT);
+
+    assertThat(story.client.loop().millis() - beganMs).isLessThan(1_000);
+  }
+
+  private static Api.Transaction drop(long list, long id) {
+    var edit = new Api.Edit(list, new long[0], new long[] {id});
+    String name = list + "-" + id;
+    return new Api.Transaction(name, List.of(), List.of(edit), List.of(), name.getBytes(UTF_8));
+  }
+
   @Test
   void preparingATransactionDoesNotLogItsPartsAgain() {
     int partBytes = 100_000;
@@ -72,9 +122,13 @@ class UnboundedCostStoriesTest {
     assertThat(logged.getMax()).isLessThan(2L * partBytes);
   }
 
-  private long wideList(int width) {
+  private long wideList(int width, long... more) {
     long id = story.child(Story.ROOT);
-    story.commit(draft -> draft.write(id).addAll(Collections.nCopies(width, Story.ROOT)));
+    story.commit(
+        draft -> {
+          draft.write(id).addAll(Collections.nCopies(width, Story.ROOT));
+          LongStream.of(more).forEach(draft.write(id)::add);
+        });
     return id;
   }
 }
