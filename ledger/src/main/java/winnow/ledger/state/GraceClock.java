@@ -63,13 +63,15 @@ public final class GraceClock {
       @Since(2) long excusedUntilMs,
       @Since(3) List<LostTime.Gap> gaps,
       @Since(3) long foundingCommit,
-      @Since(4) long[] configuredMs) {
+      @Since(4) long[] configuredMs,
+      @Since(7) List<HeldTime.Span> held) {
     static final Saved START =
-        new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of(), 0, new long[0]);
+        new Saved(0, Tick.START, 0, 0, List.of(), 0, List.of(), 0, new long[0], List.of());
   }
 
   private final ArrayDeque<Mark> marks;
   private final LostTime lost;
+  private final HeldTime held;
 
   /** The windows that nodes' settings have asked for. Each acts once, so an order outlasts it. */
   private final LongArrayList configuredMs;
@@ -86,6 +88,7 @@ public final class GraceClock {
   GraceClock(Saved saved) {
     marks = new ArrayDeque<>(saved.marks());
     lost = new LostTime(saved.gaps());
+    held = new HeldTime(saved.held());
     configuredMs = new LongArrayList(saved.configuredMs());
     graceMs = saved.graceMs();
     time = saved.time();
@@ -186,7 +189,12 @@ public final class GraceClock {
 
   /** It is negative while a longer window has put the work off into the future. */
   private long overdueMs(long dueMs) {
-    return Math.min(Math.max(0, sinceMs(dueMs)), time.elapsedMs() - excusedUntilMs);
+    long beganMs = waitBeganMs(dueMs);
+    return time.elapsedMs() - beganMs - held.afterMs(beganMs);
+  }
+
+  private long waitBeganMs(long dueMs) {
+    return Math.max(time.elapsedMs() - Math.max(0, sinceMs(dueMs)), excusedUntilMs);
   }
 
   /**
@@ -309,12 +317,15 @@ public final class GraceClock {
   /** Takes time off the wait of the work that fell due at {@code settledMs}, or gives it back. */
   void putOff(long settledMs, long byMs) {
     if (byMs != 0) {
-      excusedUntilMs = time.elapsedMs() - overdueMs(settledMs) + byMs;
+      excusedUntilMs = waitBeganMs(settledMs) + byMs;
     }
   }
 
-  /** {@code settledMs} is when the oldest unsettled candidate fell due. */
-  void apply(long tid, Tick tick, long lastCommit, long settledMs) {
+  /**
+   * @param settledMs when the oldest unsettled candidate fell due
+   * @param clusterVersion below 7 a hold moves the start of the wait, and its own place is lost
+   */
+  void apply(long tid, Tick tick, long lastCommit, long settledMs, int clusterVersion) {
     long spacing = Math.min(graceMs / MARKS_PER_WINDOW, MAX_MARK_SPACING_MS);
     long now = tick.windowClockMs();
     if (marks.isEmpty() || now - marks.getLast().clockMs() >= Math.max(1, spacing)) {
@@ -326,7 +337,10 @@ public final class GraceClock {
           new Mark(
               last.clockMs(), last.tid(), last.lastCommit(), tick.stoppedMs() + tick.lostMs()));
     }
-    if ((time.held() || tick.held()) && overdueMs(settledMs) >= 0) {
+    boolean wasHeld = time.held() || tick.held();
+    if (wasHeld && clusterVersion >= 7) {
+      held.add(time.elapsedMs(), tick.elapsedMs());
+    } else if (wasHeld && overdueMs(settledMs) >= 0) {
       excusedUntilMs = tick.elapsedMs() - overdueMs(settledMs);
     }
     lost.tick(time, tick);
@@ -365,7 +379,8 @@ public final class GraceClock {
         excusedUntilMs,
         lost.save(),
         foundingCommit,
-        configuredMs.toLongArray());
+        configuredMs.toLongArray(),
+        held.save());
   }
 
   private boolean expired(Mark mark, long now) {

@@ -270,7 +270,8 @@ public final class LedgerState {
         index.apply(genesis);
       }
       case Notice.Tick tick -> {
-        clock.apply(position, tick, lastCommit, analysed().settledMs());
+        clock.apply(
+            position, tick, lastCommit, analysed().settledMs(), topology().clusterVersion());
         history.tick(position, tick.clockMs());
         orders.expire(tick.clockMs());
         if (topology().clusterVersion() >= 5) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import winnow.model.codec.Codec;
 import winnow.model.log.LedgerRecord;
 
 class GraceClockTest {
@@ -13,7 +14,11 @@ class GraceClockTest {
     clock.setGrace(1_000);
     for (long tid = 10; tid <= 200; tid += 10) {
       clock.apply(
-          tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0), tid - 1, 0);
+          tid,
+          clock.next(new GraceClock.Step(100, 0, 100, 0, 0), List.of(), 0),
+          tid - 1,
+          0,
+          Codec.SCHEMA);
     }
 
     assertThat(clock.time().floor()).isEqualTo(90);
@@ -27,7 +32,12 @@ class GraceClockTest {
     clock.setGrace(1_000);
     var hold = List.of(new LedgerRecord.Hold("job", 0, Long.MAX_VALUE, 0, true));
     for (long tid = 10; tid <= 100_000; tid += 10) {
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), hold, 0), tid - 1, 0);
+      clock.apply(
+          tid,
+          clock.next(new GraceClock.Step(100, 0, 100, 0, 0), hold, 0),
+          tid - 1,
+          0,
+          Codec.SCHEMA);
     }
 
     assertThat(clock.time().floor()).isZero();
@@ -45,7 +55,8 @@ class GraceClockTest {
     var hold = List.of(new LedgerRecord.Hold("backup", 0, Long.MAX_VALUE, 0, false));
     for (long tid = 1; tid <= 100; tid++) {
       List<LedgerRecord.Hold> holds = tid % 20 == 10 ? hold : List.of();
-      clock.apply(tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), holds, 0), 0, 300);
+      clock.apply(
+          tid, clock.next(new GraceClock.Step(100, 0, 100, 0, 0), holds, 0), 0, 300, Codec.SCHEMA);
     }
 
     assertThat(clock.waitedMs(300)).as("five holds, each across two ticks").isEqualTo(8_700);
@@ -56,7 +67,12 @@ class GraceClockTest {
     GraceClock clock = new GraceClock(GraceClock.Saved.START);
     clock.setGrace(1_000);
     for (long tid = 1; tid <= 100_000; tid++) {
-      clock.apply(tid, clock.next(new GraceClock.Step(500, 1_500, 500, 0, 0), List.of(), 0), 0, 0);
+      clock.apply(
+          tid,
+          clock.next(new GraceClock.Step(500, 1_500, 500, 0, 0), List.of(), 0),
+          0,
+          0,
+          Codec.SCHEMA);
     }
     GraceClock reopened = new GraceClock(clock.save());
 

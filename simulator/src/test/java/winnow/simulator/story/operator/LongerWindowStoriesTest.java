@@ -46,6 +46,21 @@ class LongerWindowStoriesTest {
     assertThat(story.present(folder)).isEmpty();
   }
 
+  /** By the longer window it fell due under the hold, and has waited ever since that ended. */
+  @Test
+  void theTimeThatItAddsUnderAHoldIsTakenOffTheLagOnlyOnce() {
+    story.order(new Order.Pause(""));
+    story.runUntilFloorPasses(story.unlink(ROOT, folder[0]));
+    story.world.runFor(3_000);
+    story.order(new Order.Hold("export", 40_000));
+    story.world.runFor(40_000 + 25_000);
+
+    story.order(new Order.SetGrace(Story.GRACE_MS + 20_000));
+    story.world.runFor(2_000);
+
+    assertThat(story.status().reclaimLagMs()).isBetween(25_000L, 29_000L);
+  }
+
   @Test
   void itsDetachCanStillBeUndone() {
     long detach = lengthenInAPause();
