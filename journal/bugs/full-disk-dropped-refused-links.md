@@ -29,12 +29,28 @@ A wrong guess: the first story of a large `keep` passed without the fix. It call
 - **Cost.** If over 1 MiB of targets are refused while the index is down or behind, no orphan goes until one window after there is room, or after ten minutes. A refused prepare reads its parts once more. Three records have a new field from cluster version 7 on.
 - **Tests.** Eight cases of `RefusedLinkStoriesTest` failed first. `RefusedLinksTest` has the rule for repeats.
 
-## Still open: a link that was never sent
+## A link that was never sent, to an orphan that was due
 
-An upload comes before the commit that attaches it, and that commit may link any orphan. A refused upload only delays the windows that are still open, by 20 minutes at most.
-To give such an orphan a whole window, the cluster would have to keep every orphan for a window after each refused upload. A site whose editors keep uploading would then never free its disk, which `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` forbids.
-What is left to try is in the clients: they could hold a refused attachment back until the transaction's links are known, as the ZODB storage does. An application can call `keep` itself.
-`RefusedLinkStoriesTest.aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow` is expected to fail.
+An upload comes before the commit that attaches it, and that commit may link any orphan. A refused upload held the floor, which did nothing for an orphan whose window had ended in a pause: it went as soon as the operator resumed.
+The gate now spares every member of every set for ten minutes after the first such refusal, or until one window after there is room. Refusals that are under twenty minutes apart are one run, and only its first counts.
+
+| option | result |
+| --- | --- |
+| Every refusal keeps the due orphans | A job that is tried again and again keeps the disk full for ever |
+| The oldest refusal that the ledger's state still has | Built first, and it passed the stories. But the state drops a refusal one window after its ten minutes. With a window of one minute and an attempt every five, sweeps would get one minute in five, and a large one might never end |
+| The leader remembers the run | Chosen. It needs no new format. A new leader begins the run at the oldest refusal in the state, so an election can add up to ten minutes |
+
+- **Cost.** An operator who ends a pause or approves a detach to free the disk waits up to ten minutes, if uploads have only just begun to fail.
+- **Tests.** `aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow` failed first, and `butMoreUploadsDoNotKeepItForLonger` has the bound.
+
+## Still open: the disk stays full for longer
+
+An orphan that nobody names gains twenty minutes at most, or ten if it was due. No rule of the cluster can give it more and still free the disk by itself.
+Take two sites whose only garbage is one large orphan, and whose editors try the same upload again and again. In one the upload is to be attached together with a link to that orphan, and in the other it is not.
+Until the upload is taken, every request is the same in both, and it cannot be taken until the orphan goes. So either the first site loses the link, or the second stays full until an operator acts, which `WayBackStoriesTest.norDoesALongWindowMakeThatLastLonger` forbids.
+
+Only the application knows. The ZODB storage holds the refusal back until the transaction's links are known, and calls `keep`. The Java and Python clients cannot, since they return an attachment's id before the application has said what it will link.
+`aLinkThatWasToFollowAnUploadOnADiskThatStaysFull` is expected to fail.
 
 ## Still open: a kept orphan counts as overdue
 

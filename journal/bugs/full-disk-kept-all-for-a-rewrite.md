@@ -11,10 +11,18 @@
 | Keep doubtful written objects while they fit | They would take the list's room from links, which would then keep every orphan |
 | Sort the ids when the index is back | The ledger would have to hold them all until then, with no bound |
 
-- **Test.** `RefusedLinkStoriesTest.aRewriteOfALiveObjectKeepsNothingWhileTheIndexIsDown` failed first.
+- **Test.** A story in which the rewrite had to keep nothing failed first.
+
+## A few are kept after all
+
+That fix lost an orphan that an ordinary commit would have written while the collectors were behind. The objection to the second option was only to its size.
+So doubtful written objects now join the list while it takes under 64 KiB, a sixteenth of its room. A rewrite that does not fit adds nothing, as before.
+
+- **Cost.** A live object whose write was refused then, and which is deleted to make room, goes up to ten minutes later. `KeepLinked` has a new field, so this works once the upgrade is finalized.
+- **Tests.** `butARewriteOfAnOrphanKeepsIt` failed first. `aRewriteOfALiveObjectAddsNothingToALongListWhileTheIndexIsDown` replaces the first story, since the two writes look alike to the ledger.
 
 ## Still open
 
-A refused write does not keep an orphan that the index cannot name at that moment. A link or `keep` does. `butARewriteOfAnOrphanKeepsIt` is expected to fail.
+Once the list is that long, a refused write does not keep an orphan that the index cannot name at that moment. A link or `keep` does. `alsoOnceTheListIsLong` is expected to fail.
 
 A staged write does not say which of its references are new. So a refused `prepare` with over 1 MiB of references in its parts still keeps every orphan while the index is down or behind.

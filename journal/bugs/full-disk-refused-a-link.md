@@ -49,7 +49,7 @@ The ledger now logs the time of such a refusal, and the floor waits where it was
 | Keep only what was an orphan at the refusal | The gate does not know when a member was detached, and the judge may be behind |
 
 - **Cost.** Later orphans and replaced versions wait behind the floor too, at first for up to a window and ten minutes.
-- **Bound.** An attempt that comes after an orphan's own window gives it no more time, since nothing tells it from any other upload. Only named links and `keep` do.
+- **Bound.** An attempt that comes after an orphan's own window gives it [ten minutes at most](full-disk-dropped-refused-links.md), since nothing tells it from any other upload. Only named links and `keep` give more.
 - **Tests.** `WayBackStoriesTest.noWindowEndsWhileWorkWithUnseenLinksWaitsForRoom` failed first, and the one after it shows that the disk is freed. The test of `keep` now looks after that wait.
 
 ## One refused upload stopped reclaiming for a whole window

@@ -269,10 +269,12 @@ public final class CommitCalls {
    * @param unsure other objects that it would have linked, and that may be orphans too
    * @param unseen as in {@link winnow.model.log.LedgerRecord.LinksRefused}
    * @param bytes likewise
+   * @param written objects that it would only have written, and that may be orphans
    */
   @Since(6)
   @RequestId(value = 0x5835edfa0d989b3dL, cost = Cost.PROMPT)
-  public record KeepLinked(IdSet orphans, IdSet unsure, boolean unseen, @Since(7) long bytes)
+  public record KeepLinked(
+      IdSet orphans, IdSet unsure, boolean unseen, @Since(7) long bytes, @Since(7) IdSet written)
       implements Request<Request.Done> {}
 
   /** Asks where the log ends, as {@link LedgerCalls.GetNewest} does, and about these objects. */

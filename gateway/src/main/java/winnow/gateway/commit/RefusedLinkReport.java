@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import winnow.gateway.NewestPosition;
 import winnow.ledger.CommitCalls;
+import winnow.ledger.state.RefusedLinks;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Role;
@@ -22,11 +23,15 @@ import winnow.runtime.Unavailable;
  * Only the index knows an orphan, and what the root reaches needs no keeping.
  *
  * <p>A link's target is kept even if the index cannot vouch for it. An object that is only written
- * is not: nearly all of those are live, and too many of them would keep every orphan.
+ * is then kept only while there are few: nearly all of those are live, and too many of them would
+ * keep every orphan.
  */
 record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPosition) {
   /** What the index says of some ids. It cannot vouch for those that are {@code unsure}. */
   private record Sorted(IdSet orphans, IdSet unsure) {}
+
+  /** Those that it cannot vouch for are told apart: {@code linked}, or only {@code written}. */
+  private record Targets(IdSet orphans, IdSet linked, IdSet written) {}
 
   /**
    * A transaction's writes so far.
@@ -74,24 +79,32 @@ record RefusedLinkReport(Loop loop, Cluster cluster, NewestPosition newestPositi
 
   /** In a fiber. */
   void keep(long[] linked) {
-    report(sort(IdSet.of(linked)), false, 0);
+    Sorted targets = sort(IdSet.of(linked));
+    report(new Targets(targets.orphans(), targets.unsure(), new IdSet()), false, 0);
   }
 
-  private Sorted takeTargets(Seen seen) {
+  private Targets takeTargets(Seen seen) {
     Sorted targets = sort(takeAll(seen.targets()).without(seen.created()));
-    return new Sorted(targets.orphans(), targets.unsure().and(takeAll(seen.linked())));
+    IdSet linked = targets.unsure().and(takeAll(seen.linked()));
+    return new Targets(targets.orphans(), linked, targets.unsure().without(linked));
   }
 
   private static IdSet takeAll(IdSet ids) {
     return ids.take(Math.toIntExact(ids.size()));
   }
 
-  private void report(Sorted targets, boolean unseen, long bytes) {
-    boolean keepsAny = unseen || !targets.orphans().isEmpty() || !targets.unsure().isEmpty();
-    if (keepsAny) {
-      long needed = cluster.topology().clusterVersion() >= 7 ? bytes : 0;
+  private void report(Targets targets, boolean unseen, long bytes) {
+    boolean isFinalized = cluster.topology().clusterVersion() >= 7;
+    boolean mayFit =
+        isFinalized && targets.written().bytes() <= RefusedLinks.MOST_BYTES_WITH_WRITTEN;
+    IdSet written = mayFit ? targets.written() : new IdSet();
+    if (unseen
+        || !targets.orphans().isEmpty()
+        || !targets.linked().isEmpty()
+        || !written.isEmpty()) {
       cluster.askLedger(
-          new CommitCalls.KeepLinked(targets.orphans(), targets.unsure(), unseen, needed));
+          new CommitCalls.KeepLinked(
+              targets.orphans(), targets.linked(), unseen, isFinalized ? bytes : 0, written));
     }
   }
 

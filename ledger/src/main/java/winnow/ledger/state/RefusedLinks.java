@@ -29,6 +29,12 @@ public record RefusedLinks(List<Group> groups) {
   /** Every save of the ledger's state writes them all. */
   public static final long MOST_BYTES = 1 << 20;
 
+  /**
+   * Objects that may be orphans, and were only written, join the list while it is this small.
+   * Nearly all of them are live, so they must not fill it.
+   */
+  public static final long MOST_BYTES_WITH_WRITTEN = MOST_BYTES / 16;
+
   public static final long NEVER = Long.MAX_VALUE;
 
   private static final int GROUPS_A_LIFE = 64;

@@ -32,6 +32,11 @@ final class RefusedLinkKeeper {
    */
   private long fullAtMs;
 
+  /** When the latest run of refusals with unseen links began, and when the last of them came. */
+  private long runBeganMs = Long.MIN_VALUE;
+
+  private long runEndedMs = Long.MIN_VALUE;
+
   RefusedLinkKeeper(Sequencer sequencer, LedgerState state) {
     this.sequencer = sequencer;
     this.state = state;
@@ -40,6 +45,7 @@ final class RefusedLinkKeeper {
 
   /** A disk that is not full may still be too small for what was refused. */
   void observe(DiskRoom disks) {
+    followRun();
     boolean lacksRoom =
         disks.hasFullNode()
             || state.refusedLinks().groups().stream()
@@ -55,12 +61,18 @@ final class RefusedLinkKeeper {
   }
 
   /**
-   * In a fiber. It returns only once the log keeps all that the request names. Quick repeats are
-   * logged only once.
+   * In a fiber. It returns only once the log keeps all that the request links or knows for orphans.
+   * Quick repeats are logged only once.
    */
   void keep(CommitCalls.KeepLinked request) {
     IdSet ids = request.orphans().copy();
     ids.addAll(request.unsure());
+    if (bytesKept() + request.written().bytes() <= RefusedLinks.MOST_BYTES_WITH_WRITTEN) {
+      ids.addAll(request.written());
+    }
+    if (ids.isEmpty() && !request.unseen()) {
+      return;
+    }
     var refusal = new LedgerRecord.LinksRefused(ids, request.unseen(), toSend(request.bytes()));
     if (!state.refusedLinks().hasSince(nowMs() - Heartbeat.INTERVAL_MS, refusal)) {
       Sequencer.Appended record = sequencer.append(refusal);
@@ -70,9 +82,13 @@ final class RefusedLinkKeeper {
     }
   }
 
+  private long bytesKept() {
+    return state.refusedLinks().bytes() + appended.values().stream().mapToLong(IdSet::bytes).sum();
+  }
+
   /** In a fiber. {@code bytes} are those of its transaction so far. */
   void keepForAPart(long bytes) {
-    keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true, bytes));
+    keep(new CommitCalls.KeepLinked(new IdSet(), new IdSet(), true, bytes, new IdSet()));
   }
 
   /** The answer to a commit that has found no room. */
@@ -97,10 +113,34 @@ final class RefusedLinkKeeper {
     appended.values().forEach(ids -> kept.addAll(set.membersAmong(ids)));
     lasting()
         .forEach(it -> kept.addAll(set.membersAmong(it.keepsAll() ? set.condemned() : it.ids())));
+    if (keepsDueOrphans()) {
+      kept.addAll(set.membersAmong(set.condemned()));
+    }
     if (!kept.isEmpty()) {
       sparedSweeps.add(set.sweep());
     }
     return kept;
+  }
+
+  /**
+   * The floor cannot go back for orphans that are due already, as after a pause. They wait only at
+   * the start of a run, so that they have at least as long to go before the next.
+   */
+  private boolean keepsDueOrphans() {
+    followRun();
+    return nowMs() < runBeganMs + RefusedLinks.WAITS_MS
+        && lasting().anyMatch(group -> group.unseenAtMs() != RefusedLinks.NEVER);
+  }
+
+  private void followRun() {
+    for (RefusedLinks.Group group : state.refusedLinks().groups()) {
+      if (group.unseenAtMs() != RefusedLinks.NEVER) {
+        if (group.unseenAtMs() > runEndedMs + 2 * RefusedLinks.WAITS_MS) {
+          runBeganMs = group.unseenAtMs();
+        }
+        runEndedMs = Math.max(runEndedMs, group.atMs());
+      }
+    }
   }
 
   /** Whether that sweep would find the same members kept again. */

@@ -133,16 +133,13 @@ class RefusedLinkStoriesTest extends RescueStories {
 
   /** Ids that the index cannot sort must not add up until all orphans are kept. */
   @Test
-  void aRewriteOfALiveObjectKeepsNothingWhileTheIndexIsDown() {
-    refuseAWriteWhileTheIndexIsDown(folder[3]);
+  void aRewriteOfALiveObjectAddsNothingToALongListWhileTheIndexIsDown() {
+    refuseAWriteWhileTheIndexIsDown(folder[3], this::keepMany);
 
-    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has refused links"));
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("links to 20000 objects"));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-disk-kept-all-for-a-rewrite.md",
-      withExceptions = AssertionError.class)
   void butARewriteOfAnOrphanKeepsIt() {
     refuseAWriteWhileTheIndexIsDown(wanted);
 
@@ -151,16 +148,43 @@ class RefusedLinkStoriesTest extends RescueStories {
 
   @Test
   @ExpectedToFail(
+      value = "journal/bugs/full-disk-kept-all-for-a-rewrite.md",
+      withExceptions = AssertionError.class)
+  void alsoOnceTheListIsLong() {
+    refuseAWriteWhileTheIndexIsDown(wanted, this::keepMany);
+
+    assertOnlyTheWantedStays();
+  }
+
+  @Test
+  void aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow() {
+    refuseAnUploadInAPause();
+    story.world.runFor(15_000);
+
+    assertThat(story.present(wanted)).containsExactly(wanted);
+  }
+
+  @Test
+  void butMoreUploadsDoNotKeepItForLonger() {
+    refuseAnUploadInAPause();
+    story.order(new Order.Pause("again"));
+    for (int attempts = 0; attempts < 2; attempts++) {
+      story.world.runFor(330_000);
+      refuseAnUpload();
+    }
+    story.order(new Order.Resume());
+    story.world.runFor(30_000);
+
+    assertThat(story.present(wanted, unwanted)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "journal/bugs/full-disk-dropped-refused-links.md",
       withExceptions = AssertionError.class)
-  void aLinkThatWasToFollowARefusedUploadAfterItsTargetsWindow() {
-    story.order(new Order.Pause("accident"));
-    story.world.runFor(30_000);
-    long chunk = story.newId();
-    leaveFree(600_000);
-    refuse(story.transaction(400_000, draft -> draft.create(chunk)));
-    story.order(new Order.Resume());
-    story.world.runFor(15_000);
+  void aLinkThatWasToFollowAnUploadOnADiskThatStaysFull() {
+    refuseAnUploadInAPause();
+    story.world.runFor(720_000);
 
     assertThat(story.present(wanted)).containsExactly(wanted);
   }
@@ -195,10 +219,32 @@ class RefusedLinkStoriesTest extends RescueStories {
     assertThat(story.status().reclaimLagMs()).isLessThan(60_000);
   }
 
+  private void refuseAnUploadInAPause() {
+    story.order(new Order.Pause("accident"));
+    story.world.runFor(30_000);
+    leaveFree(600_000);
+    refuseAnUpload();
+    story.order(new Order.Resume());
+  }
+
+  private void refuseAnUpload() {
+    long chunk = story.newId();
+    refuse(story.transaction(400_000, draft -> draft.create(chunk)));
+  }
+
+  private void keepMany() {
+    keep(LongStream.range(100_000, 120_000).map(i -> i << 20).toArray());
+  }
+
   private void refuseAWriteWhileTheIndexIsDown(long id) {
+    refuseAWriteWhileTheIndexIsDown(id, () -> {});
+  }
+
+  private void refuseAWriteWhileTheIndexIsDown(long id, Runnable before) {
     leaveFree(600_000);
     stopCollectors();
     story.world.runFor(12_000);
+    before.run();
     refuse(story.transaction(20_000, draft -> draft.write(id)));
     story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
   }
