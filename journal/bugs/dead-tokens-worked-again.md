@@ -31,6 +31,7 @@ While no majority answers in a term, as early in a rolling upgrade, the leader g
 **Tests.** `TokenExpiryStoriesTest`, `TokenImportTest`, and in `NamedTokensTest` `noTokenIsRefusedAsExpiredBeforeTheLedgerHasSaidSo` and `aRevocationThatTheLedgerHasLostHoldsAndIsOrderedAgain`.
 
 **What is left.** If most ledger disks go back without `--restored`, and every gateway restarts too, a revoked token holds until a store or collector that was further is heard. Until then the nodes that have spoken look just as after a power cut.
+`OldLedgerStoriesTest.aRevokedTokenStaysDeadThoughEveryNodeThatRunsHasGoneBackUnannounced` is expected to fail.
 
 Two leads about other users of the machine were looked at with these, and stay open in `OtherUsersTest`. A third, that a secret which all can read is accepted, had been fixed already.
 

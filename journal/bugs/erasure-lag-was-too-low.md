@@ -23,7 +23,7 @@ The leader cannot tell a node that is cut off from one that has stopped.
 
 **Costs.** A store that is down for over three minutes now also raises `WinnowLagging`, beside `WinnowNodeDown`. One that was drained first does not.
 A new leader gives every silent node the place of the slowest, so two failures around an election can count for longer than five minutes.
-A node that is cut off for longer than that counts as down, which the guarantees say.
+A node that is cut off for longer than that counts as down, which the guarantees say. `aStoreThatRunsCountsHoweverLongItIsCutOff` is expected to fail.
 
 **The floor's history** is saved from cluster version 6 on. Before that, a member that has restarted dates its old bodies by when they were written, which is too early by up to a window.
 

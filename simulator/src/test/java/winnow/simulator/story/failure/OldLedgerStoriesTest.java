@@ -274,6 +274,25 @@ class OldLedgerStoriesTest {
     assertThat(validTokens()).containsExactly(WEB);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dead-tokens-worked-again.md",
+      withExceptions = AssertionError.class)
+  void aRevokedTokenStaysDeadThoughEveryNodeThatRunsHasGoneBackUnannounced() {
+    begin(3);
+    story.order(new Order.AddToken(FIRED));
+    rewind.copyLedger();
+    story.order(new Order.RevokeToken(FIRED.name()));
+    story.world.runFor(10_000);
+    rewind.loseLedger();
+    story.fleet.nodes().forEach(node -> node.machine().crash());
+    story.fleet.nodes(Role.LEDGER).forEach(Node::start);
+    story.fleet.nodes(Role.GATEWAY).forEach(Node::start);
+    story.world.runFor(5_000);
+
+    assertThat(validTokens()).isEmpty();
+  }
+
   private void begin(int members) {
     story =
         new Story(

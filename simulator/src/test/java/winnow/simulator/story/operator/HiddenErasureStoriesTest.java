@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.Role;
 import winnow.model.message.Heartbeat;
 import winnow.model.message.Order;
@@ -78,6 +79,24 @@ class HiddenErasureStoriesTest {
 
     story.world.runFor(Heartbeat.DEAD_MS - 200_000);
     assertThat(story.status().erasureLagMs()).isLessThan(15_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/erasure-lag-was-too-low.md",
+      withExceptions = AssertionError.class)
+  void aStoreThatRunsCountsHoweverLongItIsCutOff() {
+    String silent = follower(Role.STORE).name();
+    long document = story.child(ROOT);
+    story.world.runFor(10_000);
+    List<String> others =
+        story.fleet.nodes().stream().map(Node::name).filter(it -> !it.equals(silent)).toList();
+    story.world.wires().partition(List.of(silent), others);
+    story.unlink(ROOT, document);
+
+    story.world.runFor(Heartbeat.DEAD_MS + 30_000);
+
+    assertThat(story.status().erasureLagMs()).isGreaterThan(Heartbeat.DEAD_MS);
   }
 
   @Test
