@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -15,8 +17,7 @@ class BacklogCostTest {
   private static final int DOCUMENTS = 40;
   private static final int COMMITS = 12_000;
 
-  private final Scene scene =
-      new Scene(1, new CollectorTuning(64, 256, 2_048, 1_024, 3_000, 2_048, 8_192, 1_024, 2 << 20));
+  private Scene scene = withPassesOf(3_000);
 
   @Test
   void aFewDocumentsThatWereMovedAgainAndAgainWhileTheCollectorsWereDown() {
@@ -64,8 +65,11 @@ class BacklogCostTest {
     assertThat(scene.counter("judge_rounds")).isLessThan(400);
   }
 
-  @Test
-  void smallDetachesAmongLargeOnesAreNotListedAgainForEachOfThose() {
+  /** The large ones fit a pass of 3,000 rows, so only the first two are then judged alone. */
+  @ParameterizedTest
+  @CsvSource({"2048, 12", "3000, 2"})
+  void smallDetachesAmongLargeOnesAreNotListedAgainForEachOfThose(int passRows, int alone) {
+    scene = withPassesOf(passRows);
     long[] folders =
         LongStream.generate(() -> scene.plant(ROOT, 2_200, 2_200, false)[0]).limit(12).toArray();
     long[] parents = scene.plant(ROOT, 600, 600, false);
@@ -85,7 +89,7 @@ class BacklogCostTest {
     Scene.NODES.forEach(scene::restart);
     scene.world.runFor(20_000);
 
-    assertThat(scene.counter("commits_judged_alone")).isEqualTo(folders.length);
+    assertThat(scene.counter("commits_judged_alone")).isEqualTo(alone);
     assertThat(scene.counter("index_rows_read") - before).isLessThan(35_000);
   }
 
@@ -185,6 +189,11 @@ class BacklogCostTest {
 
     assertThat(scene.counter("commits_judged_alone")).isZero();
     assertThat(scene.counter("index_rows_read")).isLessThan(10L * 400);
+  }
+
+  private static Scene withPassesOf(int rows) {
+    return new Scene(
+        1, new CollectorTuning(64, 256, 2_048, 1_024, rows, 2_048, 8_192, 1_024, 2 << 20));
   }
 
   private void jumpAboutARing(int size, int jumps) {

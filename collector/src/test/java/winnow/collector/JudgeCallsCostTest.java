@@ -50,7 +50,6 @@ class JudgeCallsCostTest {
   }
 
   @Test
-  @ExpectedToFail(value = OPEN, withExceptions = AssertionError.class)
   void foldersCostLittleMoreInACommitEachThanInOne() {
     long[] holders = {child(ROOT), child(ROOT)};
     documents(holders[0], FOLDERS, 100, true);

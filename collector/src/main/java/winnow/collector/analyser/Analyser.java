@@ -20,6 +20,7 @@ import winnow.model.log.JudgeRecord;
 import winnow.model.log.LogRecord;
 import winnow.model.log.ReleasedPairs;
 import winnow.model.log.Replayed;
+import winnow.model.log.SweepRecord;
 import winnow.replica.ReplicaKind;
 
 /** Divides the log's records among the index partitions. A pure function of each record. */
@@ -114,6 +115,8 @@ public final class Analyser {
     Map<Long, JudgeRecord.Size> sizes = Maps.uniqueIndex(verdict.sizes(), JudgeRecord.Size::commit);
     Map<Integer, IdSet> revived = verdict.revived().byPartition(partitions);
     var lines = byPartition(verdict.lines(), CollectorRecord.Lowered::id, partitions);
+    var searched =
+        verdict.searched().stream().collect(Collectors.groupingBy(SweepRecord.Searched::partition));
     for (int partition = 0; partition < partitions; partition++) {
       List<JudgeRecord.Orphans> own = orphans.getOrDefault(partition, List.of());
       List<JudgeRecord.Size> ownSizes =
@@ -132,7 +135,8 @@ public final class Analyser {
                   revived.getOrDefault(partition, new IdSet()),
                   lines.getOrDefault(partition, List.of()),
                   verdict.ofBuild().shareOf(partition, partitions),
-                  verdict.raises())));
+                  verdict.raises(),
+                  searched.getOrDefault(partition, List.of()))));
     }
   }
 

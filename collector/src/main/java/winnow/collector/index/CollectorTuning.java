@@ -102,7 +102,7 @@ public record CollectorTuning(
     return 16L * followRows;
   }
 
-  /** A commit that takes more rows is judged by itself, as is every one that is swept early. */
+  /** A commit that takes more rows is judged by itself, unless it is one of a run of such. */
   public int probeRows() {
     return Math.min(sweepCandidates, early.objects() - 1);
   }

@@ -26,6 +26,7 @@ import winnow.model.codec.Codec;
 import winnow.model.log.CollectorRecord;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.JudgeRecord.Judged;
+import winnow.model.log.SweepRecord;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
@@ -270,7 +271,7 @@ public final class Marks {
     Drafts.Draft draft = drafts.of(adopts ? verdict.attempt() : 0);
     drafts.keepOnly(adopts ? 0 : verdict.attempt());
 
-    if (verdict.attempt() != 0) {
+    if (verdict.attempt() != 0 || !verdict.searched().isEmpty()) {
       allInDoubtThrough = tid;
     }
     revive(draft.revived());
@@ -279,10 +280,13 @@ public final class Marks {
 
     Map<Long, List<Detach.Group>> groups = groupsByCommit(verdict.orphans());
     Map<Long, Found> found = new HashMap<>();
+    List<String> searched = verdict.searched().stream().map(SweepRecord.Searched::address).toList();
     for (JudgeRecord.Size size : verdict.sizes()) {
       List<Detach.Group> listed = groups.get(size.commit());
       List<Detach.Group> own = listed == null ? draft.groups(size.commit()) : listed;
-      if (!own.isEmpty()) {
+      if (listed != null && !searched.isEmpty() && size.objects() >= largeObjects) {
+        found.put(size.commit(), mark(size, own, true, searched));
+      } else if (!own.isEmpty()) {
         found.put(size.commit(), mark(size, own, listed == null, draft.searched()));
       }
     }

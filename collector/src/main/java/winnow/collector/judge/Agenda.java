@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import winnow.collector.reading.Viewpoint;
+import winnow.model.Ids;
 import winnow.replica.Replica;
 
 /** The commits of one batch, with the objects to look at for each. */
@@ -38,12 +39,14 @@ final class Agenda {
   /**
    * In a fiber: asks the partitions what there is to look at.
    *
+   * @param share the rows that one commit may take
    * @param mostWeight of all the rows that come along
    * @param keep gets those rows
    */
   static Agenda list(
       RowSource source,
       boolean everyDrop,
+      int share,
       long mostWeight,
       Consumer<List<JudgeCalls.DatedRow>> keep) {
     Replica replica = source.replica();
@@ -54,11 +57,13 @@ final class Agenda {
         Math.max(
             Math.min(replica.partitions(), BUSY_PARTITIONS), partitions.length / MOST_OVERBOOKING);
     int enough = Math.ceilDiv(source.limits().sweeping().judgedEvents(), busy);
+    // A commit's objects may fill a block of ids, but a partition has few of its blocks.
+    int mostOfOne = Math.min(share, (1 << Ids.BLOCK_BITS) + share / replica.partitions());
     List<JudgeCalls.GetEvents> requests = new ArrayList<>();
     for (int to : partitions) {
       requests.add(
           new JudgeCalls.GetEvents(
-              to, view, after, enough, everyDrop, mostWeight / partitions.length));
+              to, view, after, enough, mostOfOne, everyDrop, mostWeight / partitions.length));
     }
     Agenda agenda = new Agenda(view.lens().asOf());
     List<JudgeCalls.Events> replies = source.ask(requests);

@@ -45,6 +45,12 @@ final class BatchSpan {
     growth = factor < growth ? GROWTH : growth * GROWTH;
   }
 
+  /** The batch gave up its later commits, and those that it kept filled so much of a pass. */
+  void overran(long keptSpan, double keptFullness) {
+    tids = Math.max(LEAST, Math.min(tried / 2.0, keptSpan * BEST_FULLNESS / keptFullness));
+    growth = GROWTH;
+  }
+
   /** The batch ended at the newest commit, so the next may be longer. */
   void caughtUp(long span, double fullness) {
     tids = guess(span * BEST_FULLNESS / fullness);

@@ -2,6 +2,8 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Stream;
 import winnow.collector.index.CollectorTuning;
 import winnow.runtime.Loop;
 
@@ -17,6 +19,7 @@ import winnow.runtime.Loop;
  */
 final class Budget {
   private static final int STEPS_A_ROW = 32;
+  private static final int LOOKS_A_ROW = 8;
   private static final int WAITERS_A_ROW = 4;
   private static final int STEPS_A_TURN = 4_096;
   private static final int DEEP_ROUNDS = 12;
@@ -28,6 +31,8 @@ final class Budget {
 
   private static final class Spent {
     int rows;
+    long weight;
+    long wanted;
     long looks;
     int rounds;
     int chains;
@@ -40,6 +45,8 @@ final class Budget {
   private final long after;
   private final PassSize size;
   private final double mostRows;
+  private final int share;
+  private final long mostLooks;
   private final Long2ObjectOpenHashMap<Spent> byCommit = new Long2ObjectOpenHashMap<>();
   private double nextHalving = FIRST_HALVING;
   private long rows;
@@ -51,14 +58,43 @@ final class Budget {
   private long steps;
   private long turnBegan;
   private int rounds;
+  private boolean wasHalved;
 
-  Budget(RowSource source, Agenda agenda, PassSize size) {
+  Budget(RowSource source, Agenda agenda, PassSize size, int share) {
+    this.share = share;
     this.size = size;
     this.agenda = agenda;
     limits = source.limits();
     loop = source.replica().loop();
     after = source.after();
     mostRows = size.rows();
+    mostLooks = Math.max(limits.commitLooks(), (long) LOOKS_A_ROW * share);
+  }
+
+  /** The rows that one commit may take. */
+  int share() {
+    return share;
+  }
+
+  /** Whether a commit that is still in the pass took more than it usually may. */
+  boolean tookAMidSizedCommit() {
+    return kept().anyMatch(it -> it.rows > limits.probeRows() || it.looks > limits.commitLooks());
+  }
+
+  boolean wasHalved() {
+    return wasHalved;
+  }
+
+  /** About what its {@link #fullness} would be without the commits that it has given up. */
+  double fullnessOfTheRest() {
+    double all = byCommit.values().stream().mapToLong(it -> it.looks).sum();
+    return fullness() * (1 + kept().mapToLong(it -> it.looks).sum()) / (1 + all);
+  }
+
+  private Stream<Spent> kept() {
+    return byCommit.long2ObjectEntrySet().stream()
+        .filter(commit -> commit.getLongKey() <= end())
+        .map(Map.Entry::getValue);
   }
 
   long end() {
@@ -83,7 +119,7 @@ final class Budget {
     if (!Times.isEmpty(within(times))) {
       Spent spent = spentBy(times[0]);
       spent.rows += isAtANewRow ? 1 : 0;
-      if (++spent.looks > limits.commitLooks() || spent.rows > limits.probeRows()) {
+      if (++spent.looks > mostLooks || spent.rows > share) {
         agenda.endBeforeLarge(times[0]);
       }
     }
@@ -91,8 +127,9 @@ final class Budget {
   }
 
   /** Charges a task that will wait for the next round, and its row unless another has. */
-  void want(boolean isANewRow) {
+  void want(long tid, boolean isANewRow) {
     wanted += isANewRow ? 1 : 0;
+    spentBy(tid).wanted += isANewRow ? 1 : 0;
     waiters++;
     halveIfFull();
   }
@@ -117,6 +154,7 @@ final class Budget {
     Spent spent = spentBy(tid);
     spent.rounds += spent.lastRound == rounds ? 0 : 1;
     spent.lastRound = rounds;
+    spent.wanted = 0;
     if (spent.rounds > limits.commitRounds()) {
       agenda.endBeforeLarge(tid);
     }
@@ -138,6 +176,15 @@ final class Budget {
 
   void hold(long moreRows) {
     rows += moreRows;
+  }
+
+  /** Halving cannot help against one commit, so one that has many heavy rows is large too. */
+  void weigh(long tid, int weight) {
+    Spent spent = spentBy(tid);
+    spent.weight += weight;
+    if (spent.rows > limits.probeRows() && spent.weight > FIRST_HALVING * mostRows) {
+      agenda.endBeforeLarge(tid);
+    }
   }
 
   void endRound() {
@@ -170,10 +217,12 @@ final class Budget {
 
   private void halveIfFull() {
     if (fullness() > nextHalving) {
-      nextHalving = fullness() + BETWEEN_HALVINGS;
       long[] commits = byCommit.keySet().longStream().filter(tid -> tid <= end()).toArray();
       Arrays.sort(commits);
       agenda.endAt(commits.length == 0 ? end() : commits[(commits.length - 1) / 2]);
+      wasHalved |= commits.length > 1;
+      wanted = Math.min(wanted, kept().mapToLong(it -> it.wanted).sum());
+      nextHalving = Math.max(FIRST_HALVING, fullness() + BETWEEN_HALVINGS);
     }
   }
 

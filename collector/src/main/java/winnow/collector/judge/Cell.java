@@ -69,6 +69,10 @@ final class Cell {
         id, rank, Hints.ABSENT, Hints.ABSENT, marked, Long.MAX_VALUE, NO_LINKS, NO_LINKS);
   }
 
+  int weight() {
+    return row.weight();
+  }
+
   /** Its references are known through this TID. */
   long knownThrough() {
     return row.knownThrough();

@@ -121,7 +121,7 @@ final class Cells {
 
   private void await(Waiter waiter) {
     waiters.add(waiter);
-    budget.want(lacking.add(waiter.id()));
+    budget.want(waiter.times()[0], lacking.add(waiter.id()));
   }
 
   /** Runs the task once the list has its next page. */
@@ -250,6 +250,13 @@ final class Cells {
     }
     if (!abridged.isEmpty()) {
       throw new Unavailable("object " + abridged.next(0) + " was purged while it was read");
+    }
+    for (Waiter waiter : all) {
+      Cell cell = cells.get(waiter.id());
+      if (cell != null && !cell.isPaidFor) {
+        cell.isPaidFor = true;
+        budget.weigh(waiter.times()[0], cell.weight());
+      }
     }
     IdSet lacked = new IdSet();
     ids.forEach(

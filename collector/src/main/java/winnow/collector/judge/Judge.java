@@ -65,6 +65,7 @@ public final class Judge {
   private final FailureLog failures;
   private final BatchSpan batchSpan;
   private final PassSize passSize;
+  private final CommitShare share;
   private final SupportLog supports;
   private final Lookahead lookahead = new Lookahead();
   private @Nullable LargeCommit large;
@@ -82,6 +83,7 @@ public final class Judge {
     failures = new FailureLog(replica, "judging");
     batchSpan = new BatchSpan(replica.partitions());
     passSize = new PassSize(replica, index.limits());
+    share = new CommitShare(replica, index.limits(), passSize);
     supports = new SupportLog(replica, copies, index.limits());
     ordinary =
         new OrdinaryCommits(Math.min(DetachCalls.LEAST_LISTED, index.limits().early().objects()));
@@ -203,12 +205,16 @@ public final class Judge {
     IndexClient patient =
         copies.repeatingWith(verdicts.repeater(PASS_PATIENCE_MS)).waitingTimes(Round.TIMEOUTS);
     var source = new RowSource(replica, patient, index.limits(), view(end, false, 0), after);
-    Pass pass = new Pass(source, verdicts.last(), passSize);
+    Pass pass = new Pass(source, verdicts.last(), passSize, share.rows());
     JudgeRecord.Verdict verdict = pass.judge(verdicts.newName());
     long through = verdict.result().through();
     if (through > after) {
       verdicts.add(verdict);
       ordinary.note(after, verdict, pass.orphansInUse());
+    }
+    Budget spent = pass.budget();
+    if (spent.tookAMidSizedCommit()) {
+      share.wasUsed();
     }
     if (pass.large() != 0) {
       batchSpan.metLarge(pass.large() - after);
@@ -216,9 +222,11 @@ public final class Judge {
         judgeLarge(verdicts, pass.large());
       }
     } else if (through == lastCommit) {
-      batchSpan.caughtUp(end - after, pass.fullness());
+      batchSpan.caughtUp(end - after, spent.fullness());
+    } else if (spent.wasHalved()) {
+      batchSpan.overran(through - after, spent.fullnessOfTheRest());
     } else {
-      batchSpan.took(through - after, through < end, pass.fullness());
+      batchSpan.took(through - after, through < end, spent.fullness());
     }
   }
 
@@ -255,9 +263,11 @@ public final class Judge {
     long leftMs =
         replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {tid})).leftMs()[0];
     long dueMs = replica.time().clockMs() + Math.min(leftMs, LONGEST_PATIENCE_MS);
+    long reachable = verdicts.last().reachable();
     LargeCommit commit = begin(verdicts, tid, dueMs);
     JudgeRecord.Verdict verdict = commit.judge();
     lookahead.noteNewRanks(commit.newRanks());
+    share.judgedAlone(Math.abs(verdict.result().reachable() - reachable), commit.newRanks());
     large = null;
     replica.counters().get("commits_judged_alone").increment();
     if (commit.progress() > index.limits().quickRows()) {

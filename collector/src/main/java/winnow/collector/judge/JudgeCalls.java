@@ -37,6 +37,7 @@ final class JudgeCalls {
    * An addition below a living object needs no look, and most commits are only that.
    *
    * @param enough it stops after the commit at which it has so many
+   * @param mostOfOne it stops before a commit that has more, and calls that large
    * @param everyDrop to list all that lost a reference or was created without one, whatever the
    *     marks. Only then does it go beyond the epoch, and it sends no rows
    * @param mostWeight it sends no further row once they {@link DatedRow#weight weigh} so much
@@ -44,7 +45,13 @@ final class JudgeCalls {
   @RequestId(value = 0x71d4e9a03c86b25fL, cost = Cost.PACED)
   @Tag(1)
   record GetEvents(
-      int partition, Viewpoint view, long after, int enough, boolean everyDrop, long mostWeight)
+      int partition,
+      Viewpoint view,
+      long after,
+      int enough,
+      int mostOfOne,
+      boolean everyDrop,
+      long mostWeight)
       implements Question, Request<Events> {}
 
   /**

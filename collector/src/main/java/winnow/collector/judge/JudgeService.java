@@ -134,7 +134,7 @@ public final class JudgeService {
           readEarlier = page.tid() == tid ? readEarlier : rowsRead;
           tid = page.tid();
           note(page);
-          if (ids.size() - earlier > index.limits().probeRows()
+          if (ids.size() - earlier > request.mostOfOne()
               || rowsRead - readEarlier > Math.max(mostRows, index.limits().commitLooks())) {
             tids.size(earlier);
             ids.size(earlier);

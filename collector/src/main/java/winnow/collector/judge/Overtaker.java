@@ -94,7 +94,7 @@ final class Overtaker {
       Lens lens = new Lens(Lens.Side.PAST, request.through(), 0);
       var view = new Viewpoint(replica.position(), replica.position(), false, 0, lens);
       var source = new RowSource(replica, searched, index.limits(), view, request.after());
-      agenda = Agenda.list(source, true, 0, _ -> {});
+      agenda = Agenda.list(source, true, source.limits().probeRows(), 0, _ -> {});
       rows = new CertainRows(source);
     }
 

@@ -31,18 +31,22 @@ final class Pass {
   /** The listed objects that have a mark. */
   private final List<Cell> marked = new ArrayList<>();
 
-  /** In a fiber. The source's lens is at the last commit that the pass may take. */
-  Pass(RowSource source, Judged before, PassSize size) {
+  /**
+   * In a fiber. The source's lens is at the last commit that the pass may take.
+   *
+   * @param share the rows that one commit may take
+   */
+  Pass(RowSource source, Judged before, PassSize size, int share) {
     this.source = source;
     this.before = before;
     List<JudgeCalls.DatedRow> rows = new ArrayList<>();
-    agenda = Agenda.list(source, false, 2 * size.rows(), rows::addAll);
+    agenda = Agenda.list(source, false, share, 2 * size.rows(), rows::addAll);
     for (JudgeRecord.Pin pin : before.standingPins()) {
       // Its object is in no queue, so it must get a real support before it can be orphaned.
       agenda.endAt(pin.paste());
       agenda.lookAt(pin.paste(), pin.id());
     }
-    budget = new Budget(source, agenda, size);
+    budget = new Budget(source, agenda, size, share);
     cells = new Cells(source, budget, before.standingPins());
     cells.hold(rows);
     doubt = new Doubt(cells, budget, source.limits().searching().confirmRounds());
@@ -54,8 +58,8 @@ final class Pass {
     return agenda.large();
   }
 
-  double fullness() {
-    return budget.fullness();
+  Budget budget() {
+    return budget;
   }
 
   boolean orphansInUse() {
@@ -105,7 +109,7 @@ final class Pass {
     list.forEachGained((other, times) -> cells.with(other, times, task));
   }
 
-  /** By commit. A commit with many orphans ends the pass, since it is swept early. */
+  /** By commit. A commit with more orphans than its share ends the pass. */
   private Long2ObjectSortedMap<Tally> count() {
     Long2ObjectSortedMap<Tally> tallies = new Long2ObjectRBTreeMap<>();
     long first = source.after() + 1;
@@ -125,7 +129,7 @@ final class Pass {
       }
     }
     for (var commit : tallies.long2ObjectEntrySet()) {
-      if (commit.getValue().orphans() > source.limits().probeRows()) {
+      if (commit.getValue().orphans() > budget.share()) {
         agenda.endBeforeLarge(commit.getLongKey());
         return count();
       }
@@ -144,7 +148,7 @@ final class Pass {
         sizes.add(new JudgeRecord.Size(commit.getLongKey(), tally.orphans(), reachable));
       }
       reachable += tally.returned() - tally.orphans();
-      orphans.addAll(tally.byTop());
+      orphans.addAll(tally.byTop(source.limits().probeRows()));
     }
     long end = budget.end();
     reachable += agenda.takeCreatedThrough(end);
@@ -152,6 +156,8 @@ final class Pass {
     rescue.revived().stream()
         .filter(cell -> cell.rescued[0] <= end)
         .forEach(cell -> revived.add(cell.id));
+    boolean isAnySweptEarly =
+        sizes.stream().anyMatch(size -> size.objects() >= source.limits().early().objects());
     return new JudgeRecord.Verdict(
         before.name(),
         new Judged(name, end, reachable, before.standingPins()),
@@ -159,6 +165,9 @@ final class Pass {
         sizes,
         orphans,
         revived,
-        new Ranking(end, doubt.seats(), rescue.steps()).lines());
+        new Ranking(end, doubt.seats(), rescue.steps()).lines(),
+        JudgeRecord.OfBuild.NONE,
+        false,
+        isAnySweptEarly ? source.copies().asked() : List.of());
   }
 }

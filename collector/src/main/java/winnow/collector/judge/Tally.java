@@ -14,6 +14,9 @@ import winnow.model.log.JudgeRecord;
 
 /** What one commit of a pass orphaned, and how many objects it linked again. */
 final class Tally {
+  /** The trash looks through a commit's groups one by one. */
+  private static final int MOST_TOPS = 256;
+
   private final long tid;
   private final List<Cell> orphans = new ArrayList<>();
   private final List<Cell> lasting = new ArrayList<>();
@@ -45,8 +48,11 @@ final class Tally {
     return returned;
   }
 
-  /** The orphans that last. Each counts for the nearest top that reaches it. */
-  List<JudgeRecord.Orphans> byTop() {
+  /**
+   * The orphans that last. Each counts for the nearest top that reaches it. If there are more than
+   * {@code few} orphans and very many tops, one top stands for all.
+   */
+  List<JudgeRecord.Orphans> byTop(int few) {
     if (lasting.isEmpty()) {
       return List.of();
     }
@@ -55,6 +61,16 @@ final class Tally {
     List<Cell> tops = new ArrayList<>(orphans);
     tops.removeIf(cell -> !isTop(cell, all));
     tops.sort(Comparator.comparingLong(cell -> cell.id));
+    if (orphans.size() > few && tops.size() > MOST_TOPS) {
+      IdSet ids = IdSet.of(lasting.stream().mapToLong(cell -> cell.id).toArray());
+      long top =
+          tops.stream()
+              .mapToLong(cell -> cell.id)
+              .filter(ids::contains)
+              .findFirst()
+              .orElse(tops.getFirst().id);
+      return List.of(new JudgeRecord.Orphans(tid, top, ids));
+    }
     Long2LongMap topOf = new Long2LongOpenHashMap(orphans.size());
     spread(tops, all, topOf);
     Map<Long, IdSet> groups = new TreeMap<>();

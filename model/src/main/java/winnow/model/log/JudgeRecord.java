@@ -33,6 +33,7 @@ public sealed interface JudgeRecord extends CollectorRecord {
    * @param revived objects that had a mark, and were reachable again at some commit in it
    * @param lines new ranks and supports. In an attempt, one that would raise a rank is ignored
    * @param raises whether an attempt's lines may raise ranks all the same
+   * @param searched as in a {@link Piece}, if it lists the orphans of a commit that is swept early
    */
   @Tag(35)
   record Verdict(
@@ -44,7 +45,8 @@ public sealed interface JudgeRecord extends CollectorRecord {
       IdSet revived,
       List<Lowered> lines,
       @Since(5) OfBuild ofBuild,
-      @Since(7) boolean raises)
+      @Since(7) boolean raises,
+      @Since(7) List<SweepRecord.Searched> searched)
       implements JudgeRecord {
     public Verdict(
         long after,
@@ -55,7 +57,7 @@ public sealed interface JudgeRecord extends CollectorRecord {
         IdSet revived,
         List<Lowered> lines,
         OfBuild ofBuild) {
-      this(after, result, attempt, sizes, orphans, revived, lines, ofBuild, false);
+      this(after, result, attempt, sizes, orphans, revived, lines, ofBuild, false, List.of());
     }
 
     public Verdict(

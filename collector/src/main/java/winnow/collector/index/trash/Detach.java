@@ -14,7 +14,7 @@ import winnow.model.log.JudgeRecord;
  * @param groups the orphans, by the top that they hang from. That top may be in another partition
  * @param tops the commit's tops in this partition that have not been reachable again
  * @param parents for the first of those tops, the referrers that the commit took from them
- * @param searched if its commit was judged by itself, this partition's copies that the judge read
+ * @param searched if its commit was large, this partition's copies that the judge read
  */
 public record Detach(
     JudgeRecord.Size size,
