@@ -52,13 +52,11 @@ final class CommitShare {
 
   /**
    * A commit was judged by itself. One that only reordered the living is for the {@link Lookahead}.
-   *
-   * @param objects how many it detached or linked again
    */
-  void judgedAlone(long objects, long newRanks) {
+  void judgedAlone(long orphans, long newRanks) {
     runAtMs = replica.loop().millis();
     if (run < runToRaise) {
-      run += objects > 0 && objects + newRanks <= raised() ? 1 : 0;
+      run += orphans > 0 && orphans + newRanks <= raised() ? 1 : 0;
     } else if (!hasGained) {
       run = 0;
       runToRaise *= 2;

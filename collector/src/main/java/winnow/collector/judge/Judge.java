@@ -263,18 +263,18 @@ public final class Judge {
     long leftMs =
         replica.cluster().askLedger(new LedgerCalls.GetWindows(new long[] {tid})).leftMs()[0];
     long dueMs = replica.time().clockMs() + Math.min(leftMs, LONGEST_PATIENCE_MS);
-    long reachable = verdicts.last().reachable();
     LargeCommit commit = begin(verdicts, tid, dueMs);
     JudgeRecord.Verdict verdict = commit.judge();
     lookahead.noteNewRanks(commit.newRanks());
-    share.judgedAlone(Math.abs(verdict.result().reachable() - reachable), commit.newRanks());
+    long orphans = verdict.sizes().stream().mapToLong(JudgeRecord.Size::objects).sum();
+    share.judgedAlone(orphans, commit.newRanks());
     large = null;
     replica.counters().get("commits_judged_alone").increment();
     if (commit.progress() > index.limits().quickRows()) {
       LOG.info(
           "commit {} detached {} objects, which were found in {} ms",
           tid,
-          verdict.sizes().stream().mapToLong(JudgeRecord.Size::objects).sum(),
+          orphans,
           replica.loop().millis() - beganMs);
     }
   }

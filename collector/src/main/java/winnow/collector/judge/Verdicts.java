@@ -85,7 +85,8 @@ final class Verdicts {
             new IdSet(),
             lines,
             JudgeRecord.OfBuild.NONE,
-            true));
+            true,
+            List.of()));
   }
 
   /** In a fiber: logs pins, and judges no further commit. It drops all pieces. */
