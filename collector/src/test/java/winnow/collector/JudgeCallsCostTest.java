@@ -6,7 +6,6 @@ import static winnow.model.Ids.ROOT;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -15,7 +14,6 @@ import winnow.model.log.Notice;
  * shape has a twin that shows the bound to be within reach.
  */
 class JudgeCallsCostTest {
-  private static final String OPEN = "journal/bugs/judge-goes-one-at-a-time.md";
   private static final int COUNT = 256;
   private static final int REVISIONS = 20;
   private static final int PARTS = 30;
