@@ -8,6 +8,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.collector.judge.JudgeCalls.Trust;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Viewpoint;
@@ -39,6 +41,8 @@ import winnow.runtime.Promise;
  * logged, so the next attempt, by this judge or another, adopts that and reads only the rest.
  */
 final class LargeCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(LargeCommit.class);
+
   /** With more objects in doubt, all are searched from together, and one stands for them. */
   private static final int MOST_TOPS = 256;
 
@@ -281,6 +285,7 @@ final class LargeCommit {
   }
 
   private IdSet unseated(IdSet ids, Trust trust) {
+    long beganMs = replica.loop().millis();
     SearchContext living = living();
     var check = new SupportCheck(replica, base.copies(), living.view(), trust);
     IdSet unseated = new IdSet();
@@ -295,6 +300,13 @@ final class LargeCommit {
               unseated.addAll(reply.ids());
               return new IdSet();
             });
+    if (ids.size() > base.limits().quickRows()) {
+      LOG.info(
+          "of {} objects, {} have lost their supports, which was checked in {} ms",
+          ids.size(),
+          unseated.size(),
+          replica.loop().millis() - beganMs);
+    }
     return unseated;
   }
 

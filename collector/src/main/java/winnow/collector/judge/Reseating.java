@@ -1,6 +1,8 @@
 package winnow.collector.judge;
 
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import winnow.collector.search.Raises;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
@@ -11,6 +13,8 @@ import winnow.model.log.CollectorRecord.Lowered;
  * without the others, so it takes only those that move nothing which another has relied on.
  */
 final class Reseating {
+  private static final Logger LOG = LoggerFactory.getLogger(Reseating.class);
+
   private final LineLog log;
   private final IdSet moved = new IdSet();
   private final IdSet newSupports = new IdSet();
@@ -24,6 +28,7 @@ final class Reseating {
    * that the attempt has found.
    */
   static IdSet run(SearchContext context, LineLog log, IdSet unseated) {
+    long beganMs = context.replica().loop().millis();
     Reseating reseating = new Reseating(log);
     new Portions<>(
             context,
@@ -33,6 +38,14 @@ final class Reseating {
         .run(unseated, reseating::take);
     log.flush();
     context.replica().counters().get("ranks_raised").add(reseating.moved.size());
+    if (unseated.size() > context.limits().sweepCandidates()) {
+      LOG.info(
+          "of {} unseated objects, {} got new supports, with {} new ranks, in {} ms",
+          unseated.size(),
+          unseated.and(reseating.moved).size(),
+          reseating.moved.size(),
+          context.replica().loop().millis() - beganMs);
+    }
     return reseating.moved;
   }
 
