@@ -52,6 +52,9 @@ final class LargeCommit {
   /** A search below many objects may read so many times the rows that their sample promises. */
   private static final int MARGIN = 4;
 
+  /** Every portion needs every partition. With more, a busy one would answer them all too late. */
+  private static final int CHECKERS = 8;
+
   private static final int RAISES_SINCE = 7;
   private static final int MOST_DOUBLINGS = 20;
   private static final long NO_TOP = -1;
@@ -59,7 +62,7 @@ final class LargeCommit {
   /**
    * Objects that are searched from together.
    *
-   * @param unseated those that are known to have lost their supports
+   * @param unseated those that are taken to have lost their supports
    * @param doubtful those whose supports have yet to be checked
    * @param border what the orphans of its last search refer to. Only their fall can unseat these
    * @param found those orphans, until they are logged
@@ -197,6 +200,10 @@ final class LargeCommit {
     for (long held = 0; !waiting.isEmpty() && held < base.limits().quickRows(); ) {
       Group next = waiting.remove();
       IdSet doubtful = unseated(next.doubtful().without(unlogged), Trust.NONE);
+      if (next.unseated().size() <= base.limits().sweepCandidates()) {
+        // So few are cheap to check, and a climb would lower the paths of those that are seated.
+        next.border().addAll(next.unseated().take(Integer.MAX_VALUE));
+      }
       doubtful.addAll(unseated(next.border().without(unlogged), Trust.ALL_BUT_THE_PIECES));
       doubtful.addAll(next.unseated().without(unlogged));
       if (!doubtful.isEmpty()) {
@@ -292,6 +299,7 @@ final class LargeCommit {
     new Portions<>(
             living,
             base.limits().condemnIds(),
+            CHECKERS,
             some -> new JudgeCalls.Unseated(check.unseatedAmong(some)),
             (to, some) -> new JudgeCalls.FindUnseated(to, living.view(), some, trust))
         .run(

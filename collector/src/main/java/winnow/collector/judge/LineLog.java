@@ -16,8 +16,8 @@ import winnow.model.log.CollectorRecord;
 final class LineLog implements RankLog {
   private static final int PARTS_OF_A_RECORD = 16;
 
-  /** The judge waits for each record, and there may be a million raises. */
-  private static final int RECORDS_OF_RAISES_AS_ONE = 8;
+  /** Every copy hears of each record, and there may be millions of raises. */
+  private static final int RECORDS_OF_RAISES_AS_ONE = 4;
 
   private final Verdicts verdicts;
   private final int recordIds;
@@ -49,19 +49,24 @@ final class LineLog implements RankLog {
     raises = true;
     waiting.addAll(lines);
     if (waiting.size() >= RECORDS_OF_RAISES_AS_ONE * recordIds) {
-      flush();
+      send();
     }
   }
 
   /** In a fiber: returns once this copy has applied every line. */
   void flush() {
+    send();
+    verdicts.awaitRaises();
+    raises = false;
+  }
+
+  private void send() {
     if (!waiting.isEmpty()) {
       if (raises) {
-        verdicts.addRaises(attempt, List.copyOf(waiting));
+        verdicts.sendRaises(attempt, List.copyOf(waiting));
       } else {
         verdicts.addLines(attempt, List.copyOf(waiting));
       }
-      raises = false;
       logged += waiting.size();
       waiting.clear();
     }

@@ -20,9 +20,6 @@ import winnow.runtime.Unavailable;
  * takes portions too, and its own calls are repeated.
  */
 final class Portions<R> {
-  /** Every portion needs every partition. With more, a busy one would answer them all too late. */
-  private static final int HELPERS_AT_ONCE = 8;
-
   /** A node, and one partition that it serves. */
   private record Helper(String node, int partition) {}
 
@@ -31,6 +28,7 @@ final class Portions<R> {
 
   private final SearchContext context;
   private final int portion;
+  private final int mostHelpers;
   private final Function<IdSet, R> here;
   private final BiFunction<Integer, IdSet, Request<R>> elsewhere;
   private final Queue<Arrival<R>> arrivals = new ArrayDeque<>();
@@ -45,10 +43,12 @@ final class Portions<R> {
   Portions(
       SearchContext context,
       int portion,
+      int mostHelpers,
       Function<IdSet, R> here,
       BiFunction<Integer, IdSet, Request<R>> elsewhere) {
     this.context = context;
     this.portion = portion;
+    this.mostHelpers = mostHelpers;
     this.here = here;
     this.elsewhere = elsewhere;
   }
@@ -96,7 +96,7 @@ final class Portions<R> {
       IdSet own = rest.take(portion);
       expect(new Arrival<>(null, own, context.replica().loop().fork(() -> here.apply(own))));
     }
-    for (; busyHelpers < HELPERS_AT_ONCE && !idle.isEmpty() && !rest.isEmpty(); busyHelpers++) {
+    for (; busyHelpers < mostHelpers && !idle.isEmpty() && !rest.isEmpty(); busyHelpers++) {
       Helper helper = idle.remove();
       IdSet ids = rest.take(portion);
       Request<R> request = elsewhere.apply(helper.partition(), ids);

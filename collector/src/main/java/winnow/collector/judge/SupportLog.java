@@ -39,7 +39,10 @@ public final class SupportLog {
     recordIds = limits.paging().recordIds();
   }
 
-  /** The supports of one flood. Another judge may have logged those of another, so that ends it. */
+  /**
+   * The supports of one flood. Another judge may have logged those of another, so that ends it. So
+   * does a {@link Reseating}, which may move what the flood has reached below what it has not.
+   */
   public final class Run {
     private final long name = breaks;
 
@@ -71,6 +74,7 @@ public final class SupportLog {
 
   /** The judge has logged none since this verdict. */
   void rest(Verdicts verdicts) {
+    breaks += verdicts.takeReseated() ? 1 : 0;
     lastName = verdicts.last().name();
   }
 
@@ -85,6 +89,7 @@ public final class SupportLog {
 
   /** In the judge's fiber, while no attempt at the next commit has logged ranks. */
   void serve(Verdicts verdicts) {
+    breaks += verdicts.takeReseated() ? 1 : 0;
     Job job = waiting;
     waiting = null;
     if (job == null) {
@@ -93,7 +98,7 @@ public final class SupportLog {
     long beganMs = replica.loop().millis();
     try {
       if (job.run() != breaks) {
-        throw new Unavailable("another judge has given a verdict");
+        throw new Unavailable("supports have been given by another judge, or to many objects");
       }
       long position = replica.position();
       var lens = new Lens(Lens.Side.LIVING, verdicts.last().through(), 0);

@@ -1,6 +1,10 @@
 package winnow.collector.judge;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Stream;
 import winnow.collector.index.Marks;
 import winnow.collector.reading.CallRepeater;
@@ -18,6 +22,8 @@ final class Verdicts {
   /** Nothing can be judged without the ledger, so giving up sooner would gain nothing. */
   private static final long LEDGER_PATIENCE_MS = 600_000;
 
+  private static final int RAISES_UNDER_WAY = 8;
+
   private final Replica replica;
   private final FailureLog failures;
   private final Marks marks;
@@ -25,6 +31,12 @@ final class Verdicts {
 
   /** The name of the verdict that is on its way. */
   private long sent;
+
+  /** The TIDs of raises that this copy may have yet to apply, and the names that they follow. */
+  private final Queue<Long> raises = new ArrayDeque<>();
+
+  private final Set<Long> raisesAfter = new HashSet<>();
+  private boolean hasReseated;
 
   Verdicts(Replica replica, Marks marks, FailureLog failures) {
     this.failures = failures;
@@ -39,7 +51,8 @@ final class Verdicts {
   }
 
   boolean isUnbroken() {
-    return marks.judged().name() == last.name() || marks.judged().name() == sent;
+    long name = marks.judged().name();
+    return name == last.name() || name == sent || raisesAfter.contains(name);
   }
 
   long newName() {
@@ -72,10 +85,13 @@ final class Verdicts {
     addWithoutCommits(last.advanced(newName(), last.through(), last.reachable()), attempt, lines);
   }
 
-  /** Like {@link #addLines}, for lines that may raise ranks. It needs cluster version 7. */
-  void addRaises(long attempt, List<CollectorRecord.Lowered> lines) {
+  /**
+   * In a fiber: like {@link #addLines}, for lines that may raise ranks, or rest one object of a
+   * build's rank on another. It needs cluster version 7. {@link #awaitRaises} must follow.
+   */
+  void sendRaises(long attempt, List<CollectorRecord.Lowered> lines) {
     Judged same = last.advanced(newName(), last.through(), last.reachable());
-    add(
+    var verdict =
         new JudgeRecord.Verdict(
             last.name(),
             same,
@@ -86,7 +102,33 @@ final class Verdicts {
             lines,
             JudgeRecord.OfBuild.NONE,
             true,
-            List.of()));
+            List.of());
+    hasReseated = true;
+    raisesAfter.add(last.name());
+    sent = same.name();
+    raises.add(repeater(LEDGER_PATIENCE_MS).call(() -> replica.cluster().submit(verdict)));
+    last = same;
+    if (raises.size() > RAISES_UNDER_WAY) {
+      Records.awaitApplied(replica, raises.remove(), failures);
+    }
+  }
+
+  /** In a fiber: returns once this copy has applied all raises, and throws unless they counted. */
+  void awaitRaises() {
+    if (!raises.isEmpty()) {
+      while (!raises.isEmpty()) {
+        Records.awaitApplied(replica, raises.remove(), failures);
+      }
+      raisesAfter.clear();
+      requireLast();
+    }
+  }
+
+  /** Whether it has sent raises since it was last asked. */
+  boolean takeReseated() {
+    boolean has = hasReseated;
+    hasReseated = false;
+    return has;
   }
 
   /** In a fiber: logs pins, and judges no further commit. It drops all pieces. */

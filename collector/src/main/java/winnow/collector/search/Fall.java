@@ -44,12 +44,13 @@ final class Fall {
       IdSet fence = dead.copy();
       fence.addAll(outside);
       DistributedWalk rescue = DistributedWalk.within(context, outside, fence);
-      IdSet rescued = run(rescue).visited().and(dead);
+      Followed reached = run(rescue);
       if (rescue.wasCutShort()) {
         return;
       }
-      dead.removeAll(rescued);
-      findings.border.addAll(rescued);
+      // With one referrer, an object that lives cannot rest on one that is dead.
+      findings.unseated.addAll(reached.spared().and(dead));
+      dead.removeAll(reached.visited());
     }
     findings.members.addAll(dead);
     findings.border.addAll(down.spared());

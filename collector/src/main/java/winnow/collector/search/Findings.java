@@ -32,7 +32,7 @@ final class Findings {
   /** For the judge: with more shared referents than this in doubt, Extend leaves them to it. */
   long mostClimbs = Long.MAX_VALUE;
 
-  /** Those that it has left so. They have lost their supports. */
+  /** For the judge: objects that are likely to have lost their supports, and are not decided. */
   final IdSet unseated = new IdSet();
 
   /** Shared referents that a bounded Extend could not decide, and left to their release. */

@@ -239,6 +239,9 @@ final class LocalWalk {
     Row row = reading.living(id);
     if (row != null) {
       mark(id);
+      if (row.referrers().count() > 1) {
+        spared.add(id);
+      }
       reading.referents(
           row,
           referent -> {

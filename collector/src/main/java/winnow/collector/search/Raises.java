@@ -1,6 +1,8 @@
 package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -25,20 +27,32 @@ import winnow.model.log.CollectorRecord.Lowered;
  * <p>That proves nothing alive. It keeps the rule that a support ranks lower, so if the new support
  * turns out dead, the object is unseated again. An object is left as it is if its new support rests
  * on it, or if much else does.
+ *
+ * <p>Objects that have a build's rank may rest on each other, so with {@link SupportChains} one of
+ * those needs only its own line, whatever rests on it.
  */
 public final class Raises {
   private static final int FIRST_REFERRERS = 2;
   private static final int WIDEN_BY = 8;
 
-  /** The lines of one unseated object, its own first. They must take effect together. */
-  public record Raise(List<Lowered> lines) {}
+  /** What ends within so many levels, and has so few objects, is cheaper to raise than to prove. */
+  private static final int SMALL = 2;
 
-  /** {@code rest} are the objects for which there was no room. */
-  public record Found(List<Raise> raises, IdSet rest) {}
+  /** The lines of one unseated object, its own first. They must take effect together. */
+  public record Raise(List<Lowered> lines, boolean keepsRank) {}
+
+  /**
+   * What can be done for some objects.
+   *
+   * @param seated those that turn out to have a sound support
+   * @param rest those for which there was no room
+   */
+  public record Found(List<Raise> raises, IdSet seated, IdSet rest) {}
 
   /** An unseated object on its way up. */
   private static final class Riser {
     final Sketch row;
+    final long formerSupport;
     final long[] referrers;
     final List<Lowered> lines = new ArrayList<>(1);
     int tried;
@@ -52,13 +66,18 @@ public final class Raises {
     int room;
 
     boolean failed;
+    boolean keepsRank;
+
+    /** Whether its former support still refers to it, and is marked. */
+    boolean hasFallen;
 
     Riser(Sketch row) {
       this.row = row;
-      // A support that still refers to it has fallen, and a referent is likely to rest on it.
-      boolean leadHasFallen = row.supported() && row.referrers()[0] != Ids.ROOT;
+      boolean namesSupport = row.supported() && row.referrers()[0] != Ids.ROOT;
+      formerSupport = namesSupport ? row.referrers()[0] : Ids.ROOT;
+      // A referrer that it refers to is likely to rest on it.
       LongArrayList others = new LongArrayList(row.referrers().length);
-      for (int i = leadHasFallen ? 1 : 0; i < row.referrers().length; i++) {
+      for (int i = namesSupport ? 1 : 0; i < row.referrers().length; i++) {
         if (Arrays.binarySearch(row.referents(), row.referrers()[i]) < 0) {
           others.add(row.referrers()[i]);
         }
@@ -69,6 +88,21 @@ public final class Raises {
     boolean hasSupport() {
       return support != Lowered.NO_SUPPORT;
     }
+
+    void keepRank() {
+      lines.clear();
+      lines.add(new Lowered(row.id(), row.rank(), support));
+      next = List.of();
+      failed = false;
+      keepsRank = true;
+    }
+
+    boolean mayRestOnAnEqual() {
+      return hasFallen
+          && row.rank().equals(Rank.OLD)
+          && supportsRank.equals(Rank.OLD)
+          && (failed || !next.isEmpty() || lines.size() > SMALL + 1);
+    }
   }
 
   private record Level(Lowered line, long[] referents) {}
@@ -76,6 +110,8 @@ public final class Raises {
   private final IndexClient copies;
   private final CollectorTuning limits;
   private final Viewpoint view;
+  private final IdSet seated = new IdSet();
+  private final IdSet rest = new IdSet();
 
   private Raises(IndexClient copies, CollectorTuning limits, Viewpoint view) {
     this.copies = copies;
@@ -98,15 +134,31 @@ public final class Raises {
       // Lowering a support is done once for all who share it.
       riser.room = 2 * limits.inlineLinks() / sharers.get(riser.support);
       if (riser.supportsRank.isBelow(riser.row.rank())) {
-        riser.lines.add(new Lowered(riser.row.id(), riser.row.rank(), riser.support));
+        riser.keepRank();
       } else {
         riser.next = new ArrayList<>(1);
         raise(riser, riser.row, riser.support, riser.supportsRank);
       }
     }
-    IdSet rest = raiseWhatRestsOn(all);
+    raiseWhatRestsOn(all, SMALL);
+    restOnEquals(all.stream().filter(Riser::mayRestOnAnEqual).toList());
+    raiseWhatRestsOn(all, Integer.MAX_VALUE);
     return new Found(
-        all.stream().filter(it -> !it.failed).map(it -> new Raise(it.lines)).toList(), rest);
+        all.stream().filter(it -> !it.failed).map(it -> new Raise(it.lines, it.keepsRank)).toList(),
+        seated,
+        rest);
+  }
+
+  private void restOnEquals(List<Riser> risers) {
+    Long2LongMap proposed = new Long2LongOpenHashMap();
+    risers.forEach(riser -> proposed.put(riser.row.id(), riser.support));
+    SupportChains chains = new SupportChains(copies, limits, view, proposed);
+    for (Riser riser : risers) {
+      if (chains.holds(riser.row.id())) {
+        riser.keepRank();
+        rest.remove(riser.row.id());
+      }
+    }
   }
 
   /** Most have an unmarked referrer among their first. */
@@ -117,14 +169,22 @@ public final class Raises {
       List<Riser> asking = new ArrayList<>();
       for (Riser riser : open) {
         if (wanted.size() < mostRows()) {
+          wanted.add(riser.tried == 0 ? riser.formerSupport : Ids.ROOT);
           forReferrers(riser, count, wanted::add);
           asking.add(riser);
         }
       }
       Long2ObjectMap<Sketch> rows = byId(wanted);
       for (Riser riser : asking) {
-        forReferrers(riser, count, id -> offer(riser, id, rows));
-        riser.tried += count;
+        Sketch former = rows.get(riser.formerSupport);
+        riser.hasFallen |= former != null && former.hidden();
+        if (former != null && former.rank().maySupport(riser.row.rank())) {
+          seated.add(riser.row.id());
+          riser.tried = riser.referrers.length;
+        } else {
+          forReferrers(riser, count, id -> offer(riser, id, rows));
+          riser.tried += count;
+        }
       }
       open =
           asking.stream().filter(it -> !it.hasSupport() && it.tried < it.referrers.length).toList();
@@ -146,10 +206,10 @@ public final class Raises {
     }
   }
 
-  /** Goes down a level at a time, and returns those that it has given up for want of memory. */
-  private IdSet raiseWhatRestsOn(List<Riser> risers) {
-    IdSet rest = new IdSet();
-    for (List<Riser> open = unfinished(risers); !open.isEmpty(); open = unfinished(open)) {
+  /** Goes down a level at a time, and leaves some for another turn if it would hold too much. */
+  private void raiseWhatRestsOn(List<Riser> risers, int depth) {
+    List<Riser> open = unfinished(risers);
+    for (int left = depth; left > 0 && !open.isEmpty(); left--, open = unfinished(open)) {
       long held = risers.stream().filter(it -> !it.failed).mapToLong(it -> it.lines.size()).sum();
       LongArrayList wanted = new LongArrayList();
       for (Riser riser : open) {
@@ -164,7 +224,6 @@ public final class Raises {
       Long2ObjectMap<Sketch> rows = byId(wanted);
       unfinished(open).forEach(riser -> descend(riser, rows));
     }
-    return rest;
   }
 
   private static List<Riser> unfinished(List<Riser> risers) {

@@ -94,7 +94,9 @@ public final class Search {
     return findings.border.without(findings.members);
   }
 
-  /** For the judge: those of the border that it knows to have lost their supports. */
+  /**
+   * For the judge: more of the border, which is so likely to be unseated that it needs no check.
+   */
   public IdSet unseated() {
     return findings.unseated.without(findings.members);
   }

@@ -160,7 +160,8 @@ public final class SearchCalls {
    * @param keeper the object at which it ended. If it met a claim: whose it is
    * @param rank the keeper's, or the root's
    * @param spared along orphans, for the judge: the referents that it looked at and did not take.
-   *     Along resting: those of them that may rest on their referrer
+   *     Along resting: those of them that may rest on their referrer. Within a fence: those of
+   *     {@code visited} that have several referrers
    * @param due the least due TID of those of {@code visited} that may be the lowest of a dead set
    * @param next where the edges lead from {@code visited}
    * @param leads those of {@code next} that hints name

@@ -13,6 +13,7 @@ import winnow.collector.index.Index;
 import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.index.trash.Detach;
+import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.chain.ChainService;
@@ -49,6 +50,7 @@ public final class SearchService {
     network.serve(SearchCalls.Read.class, partition, service::read);
     network.serve(SearchCalls.Follow.class, partition, service::follow);
 
+    network.serve(SupportChains.GetChains.class, partition, service::chains);
     network.serve(SearchCalls.Forget.class, partition, service::forget);
     network.serve(SearchCalls.GetGroup.class, partition, service::group);
     Workers.serve(replica, index.limits());
@@ -72,6 +74,10 @@ public final class SearchService {
   }
 
   private SearchCalls.Sketch sketch(long id, Reading reading, Viewpoint view, boolean claimed) {
+    if (view.lens().side() == Lens.Side.LIVING
+        && index.marks().drafts().of(view.lens().attempt()).detaches(id, false)) {
+      return bare(id, Anchor.NONE, Rank.TOP, false, true);
+    }
     Row row = reading.find(id);
     if (row == null && !reading.isGone(id)) {
       return bare(id, Anchor.NONE, Rank.TOP, false, false);
@@ -150,6 +156,12 @@ public final class SearchService {
             : () -> new LocalWalk(replica, reading, request, trail, orderedIds).run(trails);
     boolean isLong = request.view().background() && request.size() >= orderedIds;
     return isLong ? index.searchCache().during(walk) : walk.get();
+  }
+
+  private SupportChains.Chains chains(SupportChains.GetChains request) {
+    replica.counters().get("support_chains_followed").add(request.ids().size());
+    Reading reading = new Reading(replica, index, request.view());
+    return SupportChains.read(reading, request, replica.partitions());
   }
 
   private SearchCalls.Group group(SearchCalls.GetGroup request) {

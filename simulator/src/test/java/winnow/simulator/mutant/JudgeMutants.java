@@ -28,6 +28,10 @@ final class JudgeMutants {
   private static final String MARKS = "collector/index/Marks";
   private static final String REVIEW = "collector/limit/QuestionReview";
   private static final String ANCHOR = "collector/search/Anchor";
+  private static final String RESEATING = "collector/judge/Reseating";
+  private static final String RAISES = "collector/search/Raises";
+  private static final String FALL = "collector/search/Fall";
+  private static final String UNSEATED = "judge.ManyUnseatedStoriesTest";
   private static final String STORIES = "judge.JudgeStoriesTest";
   private static final String QUESTIONS = "judge.SweepQuestionStoriesTest";
 
@@ -182,6 +186,46 @@ final class JudgeMutants {
               "sweep.RankStoriesTest",
               "twoClimbsOfALargeCommitLeaveTheirSharedPathAtTheLowerRank",
               "support of lower rank"),
+          new Told(
+              new Mutant("fall_rescues", drop(FALL, "dead.removeAll(reached.visited());")),
+              UNSEATED,
+              "withTheRanksOfTheirBirth",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "fall_unseats_the_rescued",
+                  drop(FALL, "findings.unseated.addAll(reached.spared().and(dead));")),
+              UNSEATED,
+              "withTheRanksOfTheirBirth",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant(
+                  "fall_leaves_a_border", drop(FALL, "findings.border.addAll(down.spared());")),
+              UNSEATED,
+              "whileSupportsAreMended",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("raise_not_onto_itself", never(RAISES, "row.id() == riser.support")),
+              UNSEATED,
+              "withTheRanksOfTheirBirth",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("raise_takes_what_rests", never(RAISES, "row.referrers()[0] == referrer")),
+              UNSEATED,
+              "withTheRanksOfTheirBirth",
+              "no referrer of lower rank"),
+          new Told(
+              new Mutant(
+                  "raise_conflicts",
+                  swap(RESEATING, "!raised.contains(support) && mayMove(raise)", "true")),
+              UNSEATED,
+              "withTheRanksOfTheirBirth",
+              "WRONG_VERDICT"),
+          new Told(
+              new Mutant("raise_chain_holds", swap(RAISES, "chains.holds(riser.row.id())", "true")),
+              UNSEATED,
+              "withTheRankOfABuild",
+              "WRONG_VERDICT"),
           new Told(
               new Mutant(
                   "support_ranks_lower_in_large",
