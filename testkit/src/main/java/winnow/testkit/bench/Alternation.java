@@ -8,10 +8,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import winnow.testkit.editorial.Editors;
 import winnow.testkit.editorial.Pace;
+import winnow.testkit.measure.Phase;
 import winnow.testkit.measure.Report;
 
 /**
@@ -36,6 +39,17 @@ final class Alternation {
 
     double perSecond(ToDoubleFunction<Load> figure) {
       return sum(figure) / sum(load -> load.phase().seconds());
+    }
+
+    String cpuByRole() {
+      Map<String, Long> millis = new TreeMap<>();
+      for (Load load : loads) {
+        load.phase().counted(Phase.CPU_MS).forEach((role, ms) -> millis.merge(role, ms, Long::sum));
+      }
+      double commits = sum(Load::commits);
+      return millis.entrySet().stream()
+          .map(role -> role.getKey() + " " + Math.round(role.getValue() * 1e3 / commits) + " µs")
+          .collect(Collectors.joining(", "));
     }
 
     double sum(ToDoubleFunction<Load> figure) {
@@ -82,6 +96,7 @@ final class Alternation {
         "%.2f index rows read a commit, %.1f cores busy",
         turns.sum(load -> load.phase().rowsRead()) / turns.sum(Load::commits),
         turns.perSecond(Load::nodesCpuSeconds));
+    report.add(name + " CPU a commit", "%s", turns.cpuByRole());
     Map.Entry<String, Turns> first = all.firstEntry();
     Turns plain = first.getValue();
     if (!name.equals(first.getKey())) {
