@@ -55,6 +55,23 @@ class HubBacklogCostTest {
     assertThat(site.scene.counter("past_pages_entered")).isZero();
   }
 
+  /** Each commit changes an object of its own, which takes seven times the memory. */
+  @Test
+  void norDoesSuchABacklogOfOrdinaryCommits() {
+    Site site = new Site();
+    site.scene.world.wires().drop(message -> RequestNames.is("GetEvents", message.request()));
+    long parent = ROOT;
+    for (int i = 0; i < 3_000; i++) {
+      long child = site.scene.nearId();
+      site.scene.edit().link(parent, child).link(child).commit();
+      parent = child;
+      site.scene.world.runFor(5);
+    }
+    site.scene.world.runFor(5_000);
+
+    assertThat(site.scene.counter("past_pages_entered")).isZero();
+  }
+
   private static final class Site {
     final Scene scene =
         new Scene(

@@ -12,7 +12,11 @@ public final class SpareMemory {
   /** What is left of the half that preferred loans may take, whatever the others have taken. */
   private final AtomicLong preferred;
 
+  /** The part of that half which only the loans that save most may take. */
+  private final long reserved;
+
   public SpareMemory(long bytes) {
+    reserved = bytes / 4;
     free = new AtomicLong(bytes);
     preferred = new AtomicLong(bytes / 2);
   }
@@ -28,7 +32,7 @@ public final class SpareMemory {
 
     /** Returns false, and changes nothing, if it would grow by more than the node has left. */
     public boolean tryResize(long wanted) {
-      if (!tryTake(free, wanted - bytes)) {
+      if (!tryTake(free, wanted - bytes, 0)) {
         return false;
       }
       note(wanted);
@@ -39,8 +43,8 @@ public final class SpareMemory {
      * For memory that saves far more work than a cache does. It fails only if such loans have taken
      * their half. Other loans keep what they have, and cannot grow until there is room again.
      */
-    public boolean tryResizePreferred(long wanted) {
-      if (!tryTake(preferred, wanted - preferredBytes)) {
+    public boolean tryResizePreferred(long wanted, boolean savesMost) {
+      if (!tryTake(preferred, wanted - preferredBytes, savesMost ? 0 : reserved)) {
         return false;
       }
       preferredBytes = wanted;
@@ -63,8 +67,8 @@ public final class SpareMemory {
     }
   }
 
-  private static boolean tryTake(AtomicLong left, long more) {
-    if (left.addAndGet(-more) < 0 && more > 0) {
+  private static boolean tryTake(AtomicLong left, long more, long least) {
+    if (left.addAndGet(-more) < least && more > 0) {
       left.addAndGet(more);
       return false;
     }

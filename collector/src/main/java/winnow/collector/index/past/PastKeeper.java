@@ -68,13 +68,13 @@ public final class PastKeeper {
   }
 
   /**
-   * Entries cost most where commits are densest. So a busy copy gets a whole epoch if it can, and
-   * one of hubs or of large commits goes on growing.
+   * A change costs a hundred times as much as an entry as it does in the epoch. So a busy copy's
+   * epoch goes on growing, and a dense one has the first claim.
    */
   private void borrow() {
     long held = past.bytes();
-    long longer = Math.min(held + epochBytes, MOST_EPOCHS * epochBytes);
-    if (past.isBusy() && past.isDense() && memory.tryResizePreferred(Math.max(longer, held))) {
+    long longer = Math.min(held + Math.min(held, epochBytes), MOST_EPOCHS * epochBytes);
+    if (past.isBusy() && memory.tryResizePreferred(Math.max(longer, held), past.isDense())) {
       past.setFree(longer);
     } else if (past.isBusy() && memory.tryResize(Math.max(epochBytes, held))) {
       past.setFree(epochBytes);
