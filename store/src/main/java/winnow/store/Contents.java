@@ -1,5 +1,6 @@
 package winnow.store;
 
+import winnow.store.repair.FileCheck;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Replayed;
@@ -33,6 +34,7 @@ public record Contents(
     RegionMap space,
     DeadRanges deaths,
     Damage damage,
+    FileCheck files,
     Wakeup cleaner,
     Metering metering) {
 
@@ -44,6 +46,7 @@ public record Contents(
     Damage damage = new Damage(replica);
     Headers headers = new Headers(replica.rows(), totals);
     OldVersions oldVersions = new OldVersions(replica, totals, deaths, tuning.purging());
+    Segments segments = new Segments(replica, totals, space, damage, tuning.reading());
     return new Contents(
         tuning,
         replica.rows(),
@@ -52,10 +55,11 @@ public record Contents(
         oldVersions,
         new ListEdits(replica, headers, oldVersions, lists),
         new Superseded(replica.rows(), deaths),
-        new Segments(replica, totals, space, damage, tuning.reading()),
+        segments,
         space,
         deaths,
         damage,
+        new FileCheck(replica, segments, space, damage),
         cleaner,
         new Metering(replica, tuning.reading().smallAnswerBytes()));
   }
@@ -134,5 +138,6 @@ public record Contents(
     segments.close();
 
     damage.close();
+    files.close();
   }
 }

@@ -37,7 +37,6 @@ import winnow.store.objects.HeaderPage;
 import winnow.store.objects.OldVersions;
 import winnow.store.repair.Bodies;
 import winnow.store.repair.Damage;
-import winnow.store.repair.FileCheck;
 import winnow.store.repair.Rescue;
 import winnow.store.repair.Scrub;
 
@@ -62,7 +61,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
   private final ObjectStreamSource outlet;
   private final Compactor compactor;
   private final SavedDueTime compactionDue;
-  private final FileCheck files;
   private final Gauge objects;
   private final Gauge liveBytes;
   private boolean erasing;
@@ -84,7 +82,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
     importReceiver = new ImportReceiver(replica, contents);
     bodies = new Bodies(replica, contents);
     outlet = new ObjectStreamSource(replica, contents, bodies);
-    files = new FileCheck(replica, contents);
     objects = new Gauge(replica.counters(), "store_objects");
     liveBytes = new Gauge(replica.counters(), Upkeep.BODY_BYTES);
     insideACommit = mayBeInsideACommit(replica.rows());
@@ -128,7 +125,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
     network.serve(BulkCalls.GetOldVersions.class, replica.partition(), outlet::oldVersions);
     network.serve(BulkCalls.GetReclaimed.class, replica.partition(), outlet::reclaimed);
 
-    files.start();
+    contents.files().start(contents.tuning().checking().pauseMs(), contents.cleaner()::signal);
     long openedAt = replica.position();
     Optional<ReplicaBackfill> backfill =
         replica
@@ -170,7 +167,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
       erasing = true;
       purge.start();
       contents.oldVersions().start();
-      new Cleaner(replica, contents, planner).start(files::awaitCheckedOnce);
+      new Cleaner(replica, contents, planner).start();
     }
   }
 
@@ -299,7 +296,7 @@ final class Store implements PartitionState<StoreKind.Writes> {
         contents.totals().unerasedRegions > 0
             ? Upkeep.UNKNOWN
             : contents.oldVersions().keptSinceMs(erasedMs()),
-        damage.isUnchecked() || !files.hasCheckedOnce(),
+        damage.isUnchecked() || !contents.files().hasCheckedOnce(),
         damage.lostBodies(),
         damage.someLostIds(),
         contents.totals().liveBytes
@@ -311,7 +308,6 @@ final class Store implements PartitionState<StoreKind.Writes> {
     contents.close();
     purge.close();
     compactor.close();
-    files.close();
     objects.show(0);
     liveBytes.show(0);
   }

@@ -47,6 +47,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   private static final byte[] POSITION = Keys.of('P');
 
   final PartitionState<StoreKind.Writes> store;
+  long mapsRead;
   boolean diskHeld;
   boolean neverIdle;
   long lastBriefOverdueMs;
@@ -147,6 +148,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
 
   @Override
   public byte[] get(byte[] key) {
+    mapsRead += key[0] == Kinds.REGIONS ? 1 : 0;
     return rows.get(key);
   }
 

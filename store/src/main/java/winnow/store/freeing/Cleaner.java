@@ -13,7 +13,7 @@ import winnow.store.Totals;
 import winnow.store.segments.Ranges;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
-import winnow.store.segments.SegmentFiles;
+import java.util.OptionalLong;
 
 /**
  * Erases dead bytes and gives their space back. One fiber makes every {@link RegionRewrite}, so no
@@ -58,13 +58,11 @@ public final class Cleaner {
     COUNTERS.forEach(replica.counters()::get);
   }
 
-  /** {@code awaitMeasured} returns once the files' lengths are known. */
-  public void start(Runnable awaitMeasured) {
+  public void start() {
     replica
         .loop()
         .spawn(
             () -> {
-              awaitMeasured.run();
               visit(deaths.settledMs(clockMs())).resume();
               while (contents.totals().unerasedRegions > 0) {
                 eraseOldRegions();
@@ -72,27 +70,20 @@ public final class Cleaner {
                   freeDeaths();
                 } while (freePlan());
               }
-              long end = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
-              for (long segment : contents.space().segmentsBelow(end).toArray()) {
-                punchIfFilled(segment);
-                if (segment < end - 1) {
-                  replica.paceBriefly(0);
-                  freeDeaths();
-                }
-              }
               replica.loop().repeat(0, this::turn);
             });
   }
 
   /** A tool that copied the folder may have filled its holes. */
-  private void punchIfFilled(long segment) {
+  private boolean punchFilled() {
+    OptionalLong segment = contents.files().takeFilled();
     long written = contents.segments().written();
-    long needed = contents.space().pageBytes(segment, written);
-    if (contents.segments().allocatedBytes(segment) > needed + Region.BYTES) {
-      visit(clockMs())
-          .wipeUnnamed(
-              RegionMap.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray());
-    }
+    segment.ifPresent(
+        number ->
+            visit(clockMs())
+                .wipeUnnamed(
+                    RegionMap.regionsOf(number).filter(it -> it * Region.BYTES < written).toArray()));
+    return segment.isPresent();
   }
 
   /** Version 0.1.0 left dead bytes on pages in use, and kept no note of where. */
@@ -111,6 +102,7 @@ public final class Cleaner {
         || prepare()
         || makeFinalMaps()
         || freedDeaths
+        || punchFilled()
         || repack()
         || specks.returnSome()) {
       return;

@@ -92,6 +92,7 @@ final class RegionRewrite {
 
   /** For regions that may have dead bytes anywhere, and whose maps are saved. */
   void wipeUnnamed(long[] regions) {
+    checkFiles(regions);
     for (long region : regions) {
       replica.paceBriefly(overdueMs());
       wipe.addUnnamed(space.region(region));
@@ -171,12 +172,19 @@ final class RegionRewrite {
                     pages -> takeArea(RegionMap.segmentOf(region), pages))));
   }
 
+  private void checkFiles(long[] regions) {
+    for (long region : regions) {
+      contents.files().checkIfNew(RegionMap.segmentOf(region));
+    }
+  }
+
   private void readAhead(List<Long> regions) {
     replica.rows().readAhead(Longs.toArray(regions), it -> replica.rows().get(RegionMap.key(it)));
   }
 
   /** {@code step} changes one region's map, and returns the bytes to move. */
   private int change(List<Long> regions, LongToIntFunction step) {
+    checkFiles(Longs.toArray(regions));
     readAhead(regions);
     replica.rows().put(MARK_KEY, MARK.encode(Longs.toArray(regions)));
     long room = Math.min(tuning.movedBytesAVisit(), replica.disk().freeBytes() / FREE_SPACE_SHARE);
@@ -261,7 +269,7 @@ final class RegionRewrite {
   }
 
   private void putMap(MapChange change) {
-    replica.rows().put(RegionMap.key(change.region()), change.row());
+    space.put(change.region(), change.row(), replica.rows());
     contents.totals().liveBytes -= change.deadBytes();
     wipe.add(change);
     returnedBytes += change.returnedBytes();

@@ -1,12 +1,11 @@
 package winnow.store.repair;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -14,8 +13,7 @@ import java.util.stream.LongStream;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
-import winnow.runtime.Promise;
-import winnow.store.Contents;
+import winnow.store.segments.Segments;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
 import winnow.store.segments.SegmentFiles;
@@ -32,15 +30,18 @@ public final class FileCheck {
   /** After a burst a segment's maps may have 400,000 pieces, and commits wait behind a slice. */
   private static final int PIECES_A_SLICE = 8_192;
 
-  /** What a segment's maps said. Most stay as they are, and need not be decoded in each round. */
-  private record Summary(long written, HashCode maps, Map<Long, Long> lengths, long waitingBytes) {
-    boolean isOf(long nowWritten, HashCode nowMaps) {
-      return written == nowWritten && maps.equals(nowMaps);
+  /** What a segment's maps said. Most stay as they are, and need not be read in each round. */
+  private record Summary(
+      long written, long changes, Map<Long, Long> lengths, long pageBytes, long waitingBytes) {
+    boolean isOf(long nowWritten, long nowChanges) {
+      return written == nowWritten && changes == nowChanges;
     }
   }
 
   private final Replica replica;
-  private final Contents contents;
+  private final Segments segments;
+  private final RegionMap space;
+  private final Damage damage;
   private final Gauge usedBytes;
   private final Gauge waitingBytes;
 
@@ -48,27 +49,41 @@ public final class FileCheck {
   private final Set<Long> reported = new HashSet<>();
 
   private final Map<Long, Summary> summaries = new HashMap<>();
-  private final Promise<Boolean> checkedOnce = new Promise<>();
+  private final Queue<Long> filled = new ArrayDeque<>();
+  private boolean checkedOnce;
 
-  public FileCheck(Replica replica, Contents contents) {
+  public FileCheck(Replica replica, Segments segments, RegionMap space, Damage damage) {
     this.replica = replica;
-    this.contents = contents;
+    this.segments = segments;
+    this.space = space;
+    this.damage = damage;
     usedBytes = new Gauge(replica.counters(), "store_file_bytes");
     waitingBytes = new Gauge(replica.counters(), Upkeep.WAITING_BYTES);
   }
 
-  public void start() {
-    replica.loop().repeat(contents.tuning().checking().pauseMs(), this::round);
+  /** {@code onFilled} is run whenever {@link #takeFilled} has another segment. */
+  public void start(long pauseMs, Runnable onFilled) {
+    replica.loop().repeat(pauseMs, () -> round(onFilled));
   }
 
   /** Whether every file has been looked at since the copy was opened. */
   public boolean hasCheckedOnce() {
-    return checkedOnce.isDone();
+    return checkedOnce;
   }
 
-  /** In a fiber. Until then, a write could lengthen a short file that nobody has measured. */
-  public void awaitCheckedOnce() {
-    checkedOnce.await();
+  /**
+   * In a fiber: call it before a write to a segment's files, which could lengthen a short one that
+   * nobody has measured.
+   */
+  public void checkIfNew(long segment) {
+    if (!checkedOnce && !summaries.containsKey(segment)) {
+      var _ = checkSegment(segment);
+    }
+  }
+
+  /** A segment that took more space at the start than its maps need. Each comes once. */
+  public OptionalLong takeFilled() {
+    return filled.isEmpty() ? OptionalLong.empty() : OptionalLong.of(filled.remove());
   }
 
   public void close() {
@@ -76,71 +91,68 @@ public final class FileCheck {
     waitingBytes.show(0);
   }
 
-  private void round() {
-    long end = Math.ceilDiv(contents.segments().written(), SegmentFiles.SEGMENT_BYTES);
-    long[] segments = contents.space().segmentsBelow(end).toArray();
-    summaries.keySet().removeIf(segment -> Arrays.binarySearch(segments, segment) < 0);
+  private void round(Runnable onFilled) {
+    long end = Math.ceilDiv(segments.written(), SegmentFiles.SEGMENT_BYTES);
+    long[] numbers = space.segmentsBelow(end).toArray();
+    summaries.keySet().removeIf(segment -> Arrays.binarySearch(numbers, segment) < 0);
     long waiting = 0;
     // The newest comes first, before a save can lengthen it again.
-    for (int i = segments.length - 1; i >= 0; i--) {
-      waiting += checkSegment(segments[i]);
+    for (int i = numbers.length - 1; i >= 0; i--) {
+      Summary summary = checkSegment(numbers[i]);
+      waiting += summary.waitingBytes();
+      if (!checkedOnce
+          && segments.allocatedBytes(numbers[i]) > summary.pageBytes() + Region.BYTES) {
+        filled.add(numbers[i]);
+        onFilled.run();
+      }
     }
     waitingBytes.show(waiting);
-    checkedOnce.complete(true);
+    checkedOnce = true;
     usedBytes.show(
         replica.loop().offload(() -> replica.disk().allocatedBytes(replica.filesFolder())).await());
-    replica.loop().sleep(segments.length * PAUSE_MS_A_SEGMENT);
+    replica.loop().sleep(numbers.length * PAUSE_MS_A_SEGMENT);
   }
 
-  /** Returns its waiting bytes. */
-  private long checkSegment(long segment) {
+  private Summary checkSegment(long segment) {
     long written =
-        Math.min(contents.segments().written(), (segment + 1) * SegmentFiles.SEGMENT_BYTES);
-    long[] regions =
-        RegionMap.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray();
+        Math.min(segments.written(), (segment + 1) * SegmentFiles.SEGMENT_BYTES);
     Map<Long, Boolean> whole = new TreeMap<>();
     Summary summary = summaries.get(segment);
-    if (summary != null && summary.isOf(written, digest(regions))) {
+    if (summary != null && summary.isOf(written, space.changesOf(segment))) {
       checkAll(summary.lengths(), whole);
       replica.paceBriefly(0);
     } else {
-      summary = checkAnew(regions, written, whole);
+      summary = checkAnew(segment, written, whole);
       summaries.put(segment, summary);
     }
     reported.removeIf(file -> whole.getOrDefault(file, false));
-    return summary.waitingBytes();
-  }
-
-  private HashCode digest(long[] regions) {
-    return Hashing.combineUnordered(LongStream.of(regions).mapToObj(this::digest).toList());
-  }
-
-  private HashCode digest(long region) {
-    return Hashing.murmur3_128()
-        .newHasher()
-        .putLong(region)
-        .putBytes(contents.space().digest(region).asBytes())
-        .hash();
+    return summary;
   }
 
   /** A file may go during a wait, so each slice checks for itself. */
-  private Summary checkAnew(long[] regions, long written, Map<Long, Boolean> whole) {
-    List<HashCode> digests = new ArrayList<>();
+  private Summary checkAnew(long segment, long written, Map<Long, Boolean> whole) {
+    long changes = space.changesOf(segment);
+    long[] regions =
+        RegionMap.regionsOf(segment).filter(it -> it * Region.BYTES < written).toArray();
+    if (replica.rows().isCold()) {
+      replica.rows().readAheadByScans(LongStream.of(regions).mapToObj(RegionMap::key).toList());
+    }
     Map<Long, Long> longest = new TreeMap<>();
+    long pageBytes = 0;
     long waiting = 0;
     for (int left = regions.length; left > 0; replica.paceBriefly(0)) {
       Map<Long, Long> lengths = new TreeMap<>();
       for (int pieces = 0; left > 0 && pieces < PIECES_A_SLICE; ) {
-        Region region = contents.space().region(regions[--left]);
-        digests.add(digest(region.number()));
+        Region region = space.region(regions[--left]);
         region.fileLengths(written).forEach((file, end) -> lengths.merge(file, end, Math::max));
+        pageBytes += region.pageBytes();
         waiting += region.waitingBytes();
         pieces += region.pieceCount();
       }
       checkAll(lengths, whole);
       lengths.forEach((file, end) -> longest.merge(file, end, Math::max));
     }
-    return new Summary(written, Hashing.combineUnordered(digests), Map.copyOf(longest), waiting);
+    return new Summary(written, changes, Map.copyOf(longest), pageBytes, waiting);
   }
 
   private void checkAll(Map<Long, Long> lengths, Map<Long, Boolean> whole) {
@@ -149,10 +161,10 @@ public final class FileCheck {
 
   /** Returns whether the file is long enough. */
   private boolean check(long file, long length) {
-    if (contents.segments().hasShrunk(file)) {
+    if (segments.hasShrunk(file)) {
       reported.add(file);
       report(file);
-    } else if (contents.segments().size(file) >= length) {
+    } else if (segments.size(file) >= length) {
       return true;
     } else if (reported.add(file)) {
       report(file);
@@ -161,7 +173,7 @@ public final class FileCheck {
   }
 
   private void report(long file) {
-    contents.damage().noteDamagedFile();
-    contents.damage().checkAll(contents.segments().path(file) + " is missing or too short");
+    damage.noteDamagedFile();
+    damage.checkAll(segments.path(file) + " is missing or too short");
   }
 }

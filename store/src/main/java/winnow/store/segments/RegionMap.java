@@ -1,5 +1,6 @@
 package winnow.store.segments;
 
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public final class RegionMap {
   /** Numbers of segments. There is at most one range for each segment that is left. */
   private Ranges deleted;
 
+  /** By segment: how many maps it has been given since the copy was opened. */
+  private final Long2LongOpenHashMap changes = new Long2LongOpenHashMap();
+
   public RegionMap(KeyValueReader rows) {
     this.rows = rows;
     byte[] row = rows.get(DELETED_KEY);
@@ -42,6 +46,17 @@ public final class RegionMap {
 
   public Region region(long number) {
     return Region.decode(number, row(number));
+  }
+
+  /** Gives a region a new map. */
+  public void put(long number, byte[] row, Rows out) {
+    out.put(key(number), row);
+    changes.addTo(segmentOf(number), 1);
+  }
+
+  /** It rises whenever one of the segment's maps changes, and reads nothing. */
+  public long changesOf(long segment) {
+    return isDeleted(segment) ? Long.MAX_VALUE : changes.get(segment);
   }
 
   /** It changes whenever the region's map does, and costs far less than decoding that. */
@@ -78,14 +93,6 @@ public final class RegionMap {
     return regionsOf(segment).map(number -> region(number).liveBytes()).sum();
   }
 
-  /** The space that a segment's files need at most. */
-  public long pageBytes(long segment, long written) {
-    return regionsOf(segment)
-        .filter(number -> number * Region.BYTES < written)
-        .map(number -> region(number).pageBytes())
-        .sum();
-  }
-
   /**
    * After the files that {@link #unusedWith} named are gone: forgets the maps of a whole segment.
    */
@@ -93,6 +100,7 @@ public final class RegionMap {
     long segment = SegmentFiles.segmentOf(file);
     if (isEmptied(segment)) {
       regionsOf(segment).forEach(number -> out.delete(key(number)));
+      changes.remove(segment);
       deleted = new Ranges.Builder().add(deleted).add(segment, segment + 1).build();
       out.put(DELETED_KEY, DELETED.encode(deleted));
     }
