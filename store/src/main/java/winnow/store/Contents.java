@@ -1,6 +1,5 @@
 package winnow.store;
 
-import winnow.store.repair.FileCheck;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import winnow.model.log.Replayed;
@@ -18,6 +17,7 @@ import winnow.store.objects.OldList;
 import winnow.store.objects.OldVersions;
 import winnow.store.objects.Superseded;
 import winnow.store.repair.Damage;
+import winnow.store.repair.FileCheck;
 import winnow.store.segments.RegionMap;
 import winnow.store.segments.Segments;
 

@@ -48,7 +48,7 @@ import winnow.store.repair.Scrub;
  * returns their space. A large set takes a shorter way: the {@link FreeingPlanner} finds its
  * bodies, and the cleaner sets them aside, before it is due.
  */
-final class Store implements PartitionState<StoreKind.Writes> {
+final class Store implements PartitionState<StoreKind.Writes>, Compactor.Owner {
   private static final byte[] INSIDE_A_COMMIT = Keys.of(Kinds.INSIDE_A_COMMIT);
 
   private final Replica replica;
@@ -154,10 +154,16 @@ final class Store implements PartitionState<StoreKind.Writes> {
     planning = true;
     planner.start();
     startErasing();
-    compactor.start(purge::isInBurst, this::noteCompacting);
+    compactor.start(this);
   }
 
-  private void noteCompacting(boolean underWay) {
+  @Override
+  public boolean isInBurst() {
+    return purge.isInBurst();
+  }
+
+  @Override
+  public void noteCompacting(boolean underWay) {
     long nowMs = replica.time().clockMs();
     compactionDue.set(underWay ? compactionDue.settledMs(nowMs) : SavedDueTime.NOT_DUE);
   }

@@ -140,7 +140,7 @@ public final class RowTable {
     return row;
   }
 
-  BlockStore store() {
+  public BlockStore store() {
     return store;
   }
 
@@ -180,6 +180,15 @@ public final class RowTable {
         var _ = get(id);
       }
     }
+    return block.bound();
+  }
+
+  /** Writes the block of this id anew, with its delta folded in. Returns its bound. */
+  public long fold(long id) {
+    Block block = blockOf(id);
+    forget(block);
+    replace(block, block.takeRows());
+    blocksWritten.increment();
     return block.bound();
   }
 

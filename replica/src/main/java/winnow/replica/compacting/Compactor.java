@@ -1,7 +1,6 @@
 package winnow.replica.compacting;
 
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
@@ -26,13 +25,33 @@ public final class Compactor {
     public static final Tuning STANDARD = new Tuning(160 << 10);
   }
 
+  /** The role whose rows are in the table. */
+  public interface Owner {
+    /** Whether many more rows are about to go, which a compaction would only copy. */
+    boolean isInBurst();
+
+    /** Is told true before the whole table is compacted, and false while that is not under way. */
+    default void noteCompacting(boolean underWay) {}
+
+    /**
+     * In a fiber: compacts the whole table by {@link Compactor#follow}, if rows must be rewritten
+     * to give their space back. Returns whether it has.
+     */
+    default boolean rewriteAll() {
+      return false;
+    }
+  }
+
   /** The most bytes that are rewritten for each that comes back. */
   private static final int SHARE = 100;
 
   private static final long PAUSE_MS = 5_000;
 
-  /** A table has about so many files, and a compaction rewrites whole ones. */
-  private static final int RANGES = 16;
+  /** A pass begins with one part in so many of the table, since it has returned nothing yet. */
+  private static final int FIRST_RANGE_PARTS = 64;
+
+  /** Each range is larger by one part in so many, which is what one dead row in four pays for. */
+  private static final int GROWTH_PARTS = 6;
 
   private static final long MOST_RANGE_BYTES = 16 << 20;
 
@@ -61,14 +80,9 @@ public final class Compactor {
     toShrink = new Gauge(replica.counters(), name + "_tables_to_shrink");
   }
 
-  /**
-   * Starts to compact the whole table whenever it has shrunk enough.
-   *
-   * @param isInBurst while many more rows are about to go, which a compaction would only copy
-   * @param underWay is told true before such a compaction, and false whenever none is under way
-   */
-  public void start(BooleanSupplier isInBurst, Consumer<Boolean> underWay) {
-    replica.loop().repeat(PAUSE_MS, () -> turn(isInBurst, underWay));
+  /** Starts to compact the whole table whenever it has shrunk enough. */
+  public void start(Owner owner) {
+    replica.loop().repeat(PAUSE_MS, () -> turn(owner));
   }
 
   /** Whether a pass that removes so many bytes of rows should be run by {@link #follow}. */
@@ -78,7 +92,7 @@ public final class Compactor {
 
   /**
    * In a fiber: runs a pass that rewrites rows of one kind in the order of their keys, and compacts
-   * behind it. A lane's copies take turns at that.
+   * behind it. Copies take turns at that.
    */
   public void follow(char kind, Consumer<Trail> pass) {
     replica.rewriteAlone(
@@ -108,26 +122,28 @@ public final class Compactor {
     return removedBytes > tableBytes / SHARE;
   }
 
-  private void turn(BooleanSupplier isInBurst, Consumer<Boolean> underWay) {
+  private void turn(Owner owner) {
     measure();
     boolean wanted = isWorthIt(shrinkage.takeLasting());
     toShrink.show(wanted ? 1 : 0);
-    if (wanted && !mayWait(isInBurst) && hasRoom()) {
-      underWay.accept(true);
+    if (wanted && !mayWait(owner) && hasRoom()) {
+      owner.noteCompacting(true);
       long removed = shrinkage.bytes();
-      replica.awaitSaved();
-      replica.paceIdly();
-      replica.rows().compact(Keys.of(Rows.FIRST_KIND), Keys.after(Rows.LAST_KIND));
+      if (!owner.rewriteAll()) {
+        replica.awaitSaved();
+        replica.paceIdly();
+        replica.rows().compact(Keys.of(Rows.FIRST_KIND), Keys.after(Rows.LAST_KIND));
+        compactions.increment();
+      }
       shrinkage.lower(removed);
-      compactions.increment();
       toShrink.show(0);
     }
-    underWay.accept(false);
+    owner.noteCompacting(false);
   }
 
   /** A removal that has run out of room goes on only after a compaction. */
-  private boolean mayWait(BooleanSupplier isInBurst) {
-    return (hasTrail || isInBurst.getAsBoolean()) && RowRoom.forRewriting(replica) > 0;
+  private boolean mayWait(Owner owner) {
+    return (hasTrail || owner.isInBurst()) && RowRoom.forRewriting(replica) > 0;
   }
 
   private boolean hasRoom() {
@@ -145,13 +161,15 @@ public final class Compactor {
 
   /**
    * Compacts behind a pass, range by range. A rewritten row is on the disk up to three times until
-   * then, so the pass waits for each range, and a range is about one of the table's files.
+   * then, so the pass waits for each range. Ranges grow as it goes, because a compaction rewrites
+   * whole files, however little of them has changed.
    */
   public final class Trail {
     private final char kind;
     private final long shrunkBefore = shrinkage.bytes();
-    private final long ranges;
-    private long idsARange = Long.MAX_VALUE;
+    private final long bytesBefore;
+    private long rangeBytes;
+    private long allIds;
     private long ids;
     private long first = Long.MAX_VALUE;
     private long last = -1;
@@ -159,18 +177,19 @@ public final class Compactor {
     private Trail(char kind) {
       this.kind = kind;
       measure();
-      long rangeBytes = Math.min(Math.max(tableBytes / RANGES, leastRangeBytes), MOST_RANGE_BYTES);
-      ranges = Math.max(1, tableBytes / rangeBytes);
+      bytesBefore = tableBytes;
+      rangeBytes = Math.max(tableBytes / FIRST_RANGE_PARTS, leastRangeBytes);
     }
 
-    /** The pass is about to go through so many ids. Each range gets an equal part of them. */
-    public void expect(long allIds) {
-      idsARange = Math.ceilDiv(allIds, ranges);
+    /** The pass is about to go through so many ids, which are taken to be spread evenly. */
+    public void expect(long count) {
+      allIds = count;
     }
 
     /** Whether a pass that has done so many more ids should tell {@link #passed} now. */
     public boolean isFullWith(long moreIds) {
-      return ids + moreIds >= idsARange;
+      return (double) (ids + moreIds) / allIds * bytesBefore
+          >= Math.min(rangeBytes, MOST_RANGE_BYTES);
     }
 
     /** In a fiber: the pass has done more ids, in the rows of these numbers and those between. */
@@ -180,6 +199,7 @@ public final class Compactor {
       ids += moreIds;
       if (isFullWith(0)) {
         ids = 0;
+        rangeBytes = Math.min(rangeBytes + rangeBytes / GROWTH_PARTS, MOST_RANGE_BYTES);
         var _ = tryCompactRange();
       }
     }

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import winnow.replica.Replica;
 import winnow.store.Backlog;
@@ -13,7 +14,6 @@ import winnow.store.Totals;
 import winnow.store.segments.Ranges;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
-import java.util.OptionalLong;
 
 /**
  * Erases dead bytes and gives their space back. One fiber makes every {@link RegionRewrite}, so no
@@ -82,7 +82,9 @@ public final class Cleaner {
         number ->
             visit(clockMs())
                 .wipeUnnamed(
-                    RegionMap.regionsOf(number).filter(it -> it * Region.BYTES < written).toArray()));
+                    RegionMap.regionsOf(number)
+                        .filter(it -> it * Region.BYTES < written)
+                        .toArray()));
     return segment.isPresent();
   }
 

@@ -4,19 +4,19 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import winnow.model.message.Upkeep;
 import winnow.replica.Replica;
 import winnow.runtime.Gauge;
-import winnow.store.segments.Segments;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
 import winnow.store.segments.SegmentFiles;
+import winnow.store.segments.Segments;
 
 /**
  * Holds the files against the rows without reading them. It finds a file that is missing or short
@@ -114,8 +114,7 @@ public final class FileCheck {
   }
 
   private Summary checkSegment(long segment) {
-    long written =
-        Math.min(segments.written(), (segment + 1) * SegmentFiles.SEGMENT_BYTES);
+    long written = Math.min(segments.written(), (segment + 1) * SegmentFiles.SEGMENT_BYTES);
     Map<Long, Boolean> whole = new TreeMap<>();
     Summary summary = summaries.get(segment);
     if (summary != null && summary.isOf(written, space.changesOf(segment))) {

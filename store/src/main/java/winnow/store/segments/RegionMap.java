@@ -1,8 +1,8 @@
 package winnow.store.segments;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import winnow.replica.Rows;
@@ -149,6 +150,25 @@ public final class BlockStore {
       }
     }
     return found;
+  }
+
+  /**
+   * Looks at up to so many deltas from this id's on, and shows the visitor one id from each that
+   * marks a row as removed. Returns where to go on, which is negative after the last.
+   */
+  public long findRemoved(long from, int most, LongConsumer visitor) {
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(DELTA, from), Keys.after(DELTA))) {
+      for (int seen = 1; scan.next(); seen++) {
+        PackedRows delta = new PackedRows(scan.value());
+        if (delta.seekRemoved()) {
+          visitor.accept(delta.id());
+        }
+        if (seen == most) {
+          return Keys.number(scan.key(), 0) + 1;
+        }
+      }
+    }
+    return -1;
   }
 
   public void putDelta(long bound, PackedRows delta) {

@@ -106,6 +106,15 @@ public final class PackedRows {
     return id == wanted;
   }
 
+  /** Moves to the first removed row, and says whether there is one. */
+  boolean seekRemoved() {
+    boolean more = first();
+    while (more && !isRemoved()) {
+      more = next();
+    }
+    return more;
+  }
+
   /** Moves to the first row, and says whether there is one. */
   public boolean first() {
     index = -1;

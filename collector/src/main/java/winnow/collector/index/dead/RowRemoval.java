@@ -7,12 +7,14 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.IndexAhead;
 import winnow.collector.index.IndexHeader;
 import winnow.collector.index.Row;
 import winnow.collector.index.RowTable;
 import winnow.collector.index.block.BlockStore;
+import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Replica;
@@ -26,7 +28,7 @@ import winnow.replica.pacing.Slice;
  * copy does it in its own time, and a slow one still keeps up with the log. The same pass writes
  * the {@link ParkedReleases}, so each block is read and written once.
  */
-public final class RowRemoval {
+public final class RowRemoval implements Compactor.Owner {
   private static final long CHECK_MS = 1_000;
   private static final long RELEASES_POLL_MS = 100;
   private static final int BLOCKS_A_SLICE = 8;
@@ -91,15 +93,27 @@ public final class RowRemoval {
 
   public void start() {
     replica.loop().repeat(CHECK_MS, this::turn);
-    compactor.start(() -> isLarge(unreleased.rows() + released.rows()), _ -> {});
+    compactor.start(this);
+  }
+
+  @Override
+  public boolean isInBurst() {
+    return isLarge(unreleased.rows() + released.rows());
+  }
+
+  @Override
+  public boolean rewriteAll() {
+    return new RemovalMarks(replica, rows, blocks, compactor)
+        .foldAndCompact(replica.time().clockMs() + IDLE_FOR_MS);
   }
 
   private void turn() {
     parking.deadRowsChanged();
-    while (parking.expectsMore()) {
+    // A large removal does not wait for other partitions' releases, since those take space too.
+    while (parking.expectsMore() && !isLarge(removableRows())) {
       replica.loop().sleep(RELEASES_POLL_MS);
     }
-    long dead = ofWhollyReleasedSets().stream().mapToLong(DeadRows.Batch::size).sum();
+    long dead = removableRows();
     if ((dead == 0 && parking.parked().isEmpty()) || RowRoom.forRewriting(replica) <= 0) {
       return;
     }
@@ -110,16 +124,24 @@ public final class RowRemoval {
     }
   }
 
+  private long removableRows() {
+    return ofWhollyReleasedSets().stream().mapToLong(DeadRows.Batch::size).sum();
+  }
+
   private boolean isLarge(long deadRows) {
     return compactor.isLarge(deadRows * IndexHeader.ROW_BYTES);
   }
 
-  /** A set's releases change the same blocks as its removal, which then rewrites each only once. */
+  /**
+   * A set's releases change the same blocks as its removal, which then rewrites each only once. A
+   * large set enters the queues piece by piece, as it is folded.
+   */
   private List<DeadRows.Batch> ofWhollyReleasedSets() {
     long before =
-        unreleased.batches().stream()
-            .mapToLong(DeadRows.Batch::executedAt)
-            .findFirst()
+        LongStream.concat(
+                unreleased.batches().stream().limit(1).mapToLong(DeadRows.Batch::executedAt),
+                replica.reclaimed().unfolded().stream().mapToLong(OpenSet::executedAt))
+            .min()
             .orElse(Long.MAX_VALUE);
     return released.batches().stream().filter(batch -> batch.executedAt() < before).toList();
   }
@@ -157,7 +179,7 @@ public final class RowRemoval {
       IdSet rest = dead.copy();
       rest.addAll(backlog.survivors());
       if (trail != null) {
-        trail.expect(rest.size());
+        trail.expect(dead.size());
       }
       RowsAhead ahead = blocks.over(rest);
       for (long unreported = rest.size(); !rest.isEmpty() && purgeSome(rest, ahead); ) {
@@ -193,8 +215,6 @@ public final class RowRemoval {
       if (cramped && !awaitRoom()) {
         return false;
       }
-      long first = rest.next(0);
-      long before = rest.size();
       List<Row> gone = new ArrayList<>();
       long bound;
       do {
@@ -202,14 +222,14 @@ public final class RowRemoval {
       } while (!rest.isEmpty()
           && ahead.covers(rest.next(0))
           && !cramped
-          && (trail == null || !trail.isFullWith(before - rest.size()))
+          && (trail == null || !trail.isFullWith(gone.size()))
           && slice.hasRoom());
       removed.accept(gone);
       Map<Long, DeadRows.Batch> finished = batches.headMap(bound, true);
       finished.values().forEach(released::remove);
       finished.clear();
-      if (trail != null) {
-        trail.passed(before - rest.size(), first, bound);
+      if (trail != null && !gone.isEmpty()) {
+        trail.passed(gone.size(), gone.getFirst().id(), bound);
       }
       return true;
     }

@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.block.BlockStore;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -57,9 +56,6 @@ class SpaceStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/sparse-burst-keeps-its-rows.md",
-      withExceptions = AssertionError.class)
   void theIndexShrinksThoughOnlyOneObjectInFortyDies() {
     long[] documents = story.folder(8_000, 1);
     story.world.runFor(60_000);
