@@ -23,3 +23,4 @@ The script passes with the fix. `RefusedIdStoriesTest` has the four grounds, but
 Both look just like new requests. Doubting all of those would make 0.3.0's clients wait out their timeout after parts that lapse or are too large, and would hide the error that asks for a date. `noLateCopyDeniesAnUndatedCommitFromBeforeFinalizing` is expected to fail.
 
 **Since 0.4.0.** [Cluster version 4 no longer runs](../dropping-cluster-version-4.md), so a late copy would have to outlast a stop of the whole cluster. The simulator can no longer write such a log, and that test is deleted.
+`OutcomeStoriesTest.norDoesAPartOfACommitWhosePartsWereNotRemembered` is expected to fail in its place. It gets the same state from a commit whose only part comes over ten minutes after it, which shows that today's ledger can be led there too, by a client that gives its requests no date.

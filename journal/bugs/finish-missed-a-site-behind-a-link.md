@@ -8,7 +8,7 @@
 - **Fix.** It tries the locks beside both the name and the file, and looks in `/proc` for a process that has the file open for writing. If it can see neither a lock file nor the owner's processes, it refuses.
 - **Option that lost.** A read lease, which Linux refuses while anybody has the file open for writing, would also see into other containers. But NFS refuses leases in the same way, which would bar the migration for good. That is from the documentation, and was not tried.
 - **Left.** A site is missed if it opens the file under another name, runs as a user or on a machine that the command cannot see, and commits nothing during the command, and the command's user owns the file or an old lock lies beside it. `--release` notices its later commits.
-- **Test.** `test_file_clients.py`.
+- **Test.** `test_file_clients.py`, whose case with a hidden process is expected to fail.
 
 ## The others
 

@@ -41,6 +41,17 @@ The decision lives in the process, as it does for every ZODB storage. So a trans
 | Let a later database learn its outcome by `abort` too | That frees its locks just when it must commit |
 | Let the second cluster ask the first when a lease ends | It would cover a dead process, but clusters would need each other's addresses and credentials |
 
+## A dead process, looked at again
+
+Nothing was built. The second cluster holds a vote whose owner has gone silent, and sees the same whether the first has committed or not. So when the lease ends it must guess, or keep the locks until somebody who reaches both clusters tells it. That is the known limit of a two-phase commit.
+
+| option | why not |
+| --- | --- |
+| Another process of the site finishes what it finds in the first database's commits | It helps only if one is running, and looks within the lease of 30 s. The first vote's metadata would have to name the second's request id, which is chosen later, and anew after some conflicts. Every process would poll the history |
+| Keep a vote of several databases locked until such a process decides it | It closes the gap, but a script that dies would leave its objects unwritable until the site or an operator steps in. It needs a new kind of prepare, and a first cluster that remembers the outcome for as long. It is the one that we would build |
+
+`test_all_or_none_commit_though_the_process_dies_between_finishes` is expected to fail, as is the case of a conflict after a lapsed lease.
+
 **Cost.** A commit to several databases may wait for minutes longer than `timeout`. A commit to one is as it was.
 
 **Tests.** `test_two_databases.py` replaces the expected failure. Eight of its first nine cases failed before the fix, and the ninth guards against grouping by thread. Seven more cover the other storage and the new vote. Five of those failed before their fix, and one hung.

@@ -16,4 +16,4 @@
 
 **Cost.** One more walk up from the item. A page cannot be restored by itself out of a deleted folder of its own name. A copy that an add-on keeps in classes of its own can still be taken for the item.
 
-**Tests.** `test_an_earlier_version_is_not_taken_for_the_item`, with a stand-in for Plone's class, and `test_a_page_is_not_taken_for_its_folder_of_the_same_name`.
+**Tests.** `test_an_earlier_version_is_not_taken_for_the_item`, with a stand-in for Plone's class and, expected to fail, one for an add-on's, and `test_a_page_is_not_taken_for_its_folder_of_the_same_name`.

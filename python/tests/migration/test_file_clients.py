@@ -31,3 +31,18 @@ def test_another_users_file_without_a_lock_is_not_called_closed(
 
     with pytest.raises(MigrationError, match="not known"):
         FileSource(file, None).is_open_elsewhere()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="finish-missed-a-site-behind-a-link.md"
+)
+def test_a_site_behind_a_link_is_noticed_though_its_process_is_hidden(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    FileStorage(str(file := tmp_path / "Data.fs")).close()
+    (tmp_path / "link.fs").symlink_to("Data.fs")
+    (tmp_path / "proc/self/fd").mkdir(parents=True)
+    monkeypatch.setattr("winnow_zodb.migrate._file_clients._PROCESSES", tmp_path / "proc")
+
+    with contextlib.closing(FileStorage(str(tmp_path / "link.fs"))):
+        assert FileSource(file, None).is_open_elsewhere()

@@ -4,6 +4,9 @@ Each has a storage and a prepared transaction of its own, as it would in a clust
 """
 
 import contextlib
+import os
+import subprocess
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -12,6 +15,7 @@ from unittest import mock
 import pytest
 import ZODB
 from BTrees.Length import Length
+from cluster import until
 from persistent.mapping import PersistentMapping
 from ZODB.blob import Blob
 
@@ -241,3 +245,35 @@ def test_all_or_none_commit_though_a_conflict_follows_a_lapsed_lease(transfer: T
 
     if len(set(counts := transfer.counts())) > 1:
         pytest.fail(f"the transaction is torn: {counts}")
+
+
+DIES_BETWEEN_FINISHES = """
+import os, sys, transaction, winnow, ZODB
+from winnow_zodb import WinnowStorage
+for name in "ab":
+    storage = WinnowStorage(sys.argv[1].split(","), os.environ["TOKEN"])
+    ZODB.DB(storage).open().root()[name].change(1)
+finish = winnow.Client.finish
+def finish_and_die(*arguments, **keywords):
+    finish(*arguments, **keywords)
+    os._exit(9)
+winnow.Client.finish = finish_and_die
+transaction.commit()
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="finish-tears-two-databases.md"
+)
+def test_all_or_none_commit_though_the_process_dies_between_finishes(databases: Databases) -> None:
+    session, cluster = databases.session(), databases.cluster
+    session.put(a=Length(), b=Length())
+    command = [sys.executable, "-c", DIES_BETWEEN_FINISHES, ",".join(cluster.urls)]
+
+    died = subprocess.run(command, env=os.environ | {"TOKEN": cluster.application_token})
+    assert died.returncode == 9
+    until(lambda: not databases.client.status().prepared)
+
+    with session.manager:
+        if len(set(counts := [session.root[it]() for it in "ab"])) > 1:
+            pytest.fail(f"the transaction is torn: {counts}")

@@ -436,16 +436,28 @@ def test_so_does_an_object_that_only_refers_to_it(home: Path) -> None:
     assert "Restored /archive" in admin(home, "restore", "/archive", f"--oid={key}")
 
 
-def test_an_earlier_version_is_not_taken_for_the_item(home: Path) -> None:
+@pytest.mark.parametrize(
+    "module",
+    [
+        "Products.CMFEditions.ArchivistTool",
+        pytest.param(
+            "an_add_on",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="restore-by-oid-took-a-namesake.md"
+            ),
+        ),
+    ],
+)
+def test_an_earlier_version_is_not_taken_for_the_item(home: Path, module: str) -> None:
     ids = console(
         home,
-        """
+        f"""
         import sys, types
         from persistent import Persistent
         # The command needs only the name of the class in which Plone keeps a version.
-        name = "Products.CMFEditions.ArchivistTool"
+        name = {module!r}
         module = sys.modules[name] = types.ModuleType(name)
-        module.ObjectData = type("ObjectData", (Persistent,), {"__module__": name})
+        module.ObjectData = type("ObjectData", (Persistent,), {{"__module__": name}})
         app._setObject("press", Folder("press"))
         version = app.version = module.ObjectData()
         clone = version.object = Folder("press")

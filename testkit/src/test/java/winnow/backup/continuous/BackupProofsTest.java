@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -505,6 +506,38 @@ class BackupProofsTest {
     Files.delete(path.resolve(catalog().stretches().getFirst().objectsFile(0)));
 
     assertThat(live.client().status().getBackupTid()).isLessThan(newest().lastCommit());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-stopped-at-a-buckets-ordinary-faults.md",
+      withExceptions = AssertionError.class)
+  void theStatusShowsAnExpiredFileThatCannotBeDeleted() {
+    Storage folder = files().storage();
+    String oldest = catalog().stretches().getFirst().folder();
+    Storage locked =
+        Reflection.newProxy(
+            Storage.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("deleteFolder") && arguments[0].equals(oldest)) {
+                throw new BadFile(folder, oldest, "cannot be deleted");
+              }
+              try {
+                return method.invoke(folder, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    commit();
+
+    var nothing = new Backup.Retention(Duration.ZERO, Duration.ZERO);
+    var files = new BackupFiles(locked, Optional.empty());
+    try (Backup backup = new Backup(visit, files, nothing, ReadLimit.NONE, notes::add)) {
+      backup.finishOneRun();
+      throw new IllegalStateException("the backup has not met the locked file");
+    } catch (BadFile _) {
+      assertThat(live.client().status().toString()).contains("cannot be deleted");
+    }
   }
 
   @Test

@@ -217,6 +217,25 @@ class OutcomeStoriesTest extends OutcomeStories {
     assertThat(direct.ask(inParts(own, part))).isEqualTo(new Api.Finished(tid));
   }
 
+  /** Below cluster version 5 the ledger kept no trace of a commit's parts, as it has none here. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/abort-denied-a-resolved-commit.md",
+      withExceptions = AssertionError.class)
+  void norDoesAPartOfACommitWhosePartsWereNotRemembered() {
+    Api.Transaction whole = story.transaction(16, draft -> draft.write(folder));
+    Api.Transaction leftOut = anotherPartOf(whole);
+    long tid = story.tryOnce(whole);
+    story.world.runFor(UNTIL_FORGOTTEN_MS);
+    story.fleet.dismissOracle();
+
+    answer(it -> it.stage(leftOut, LEASE.ms()));
+
+    if (answer(it -> it.abort(whole.requestId())).equals("no error")) {
+      assertThat(direct.<OptionalLong>ask(it -> it.abort(whole.requestId()))).hasValue(tid);
+    }
+  }
+
   @Test
   void aLateCopyOfAnAbortedUndatedWriteDoesNotCommit() {
     Api.Transaction aborted = story.transaction(16, draft -> draft.write(folder));
