@@ -1,6 +1,5 @@
 package winnow.collector.index.past;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -8,8 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
 import winnow.model.ReferenceDiff;
-import winnow.model.codec.Decoder;
-import winnow.model.codec.Encoder;
 import winnow.replica.Rows;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Keys;
@@ -27,9 +24,6 @@ public final class Dates {
   /** After every commit. */
   static final long NO_TID = Long.MAX_VALUE;
 
-  private static final int ADRIFT = 1;
-  private static final int HARMLESS = 2;
-  private static final int FIRST_LIST = 4;
   private static final int BYTES_A_READ = 1 << 16;
   private static final int FULL_PAGES_A_STEP = 12;
 
@@ -72,12 +66,18 @@ public final class Dates {
 
     /** Referents come before referrers, and then what it added before what it dropped. */
     void forEachReference(ReferenceVisitor visitor) {
-      long[][] lists = listsOf(this);
+      long[][] lists = lists();
       for (int i = 0; i < lists.length; i++) {
         for (long other : lists[i]) {
           visitor.visit(tid, i >= 2, other, i % 2 == 0);
         }
       }
+    }
+
+    long[][] lists() {
+      return new long[][] {
+        referents.added(), referents.dropped(), referrers.added(), referrers.dropped()
+      };
     }
 
     public Change asHarmless() {
@@ -101,10 +101,6 @@ public final class Dates {
   public record Page(long tid, long bound, int created, List<Change> changes) {
     Place place() {
       return new Place(tid, bound);
-    }
-
-    long firstId() {
-      return changes.isEmpty() ? bound : changes.getFirst().id();
     }
   }
 
@@ -139,7 +135,8 @@ public final class Dates {
   private long openLast;
   private int openCreated;
 
-  private final PageCursor cursor = new PageCursor(this::lastOrCovering);
+  /** A large commit's changes are often looked up in the order of their ids. */
+  private @Nullable StoredPage lastRead;
 
   Dates(Rows stored, int pageChanges, Consumer<Page> whenStored) {
     this.stored = stored;
@@ -223,7 +220,7 @@ public final class Dates {
 
   void remove(Page page) {
     stored.delete(Keys.of(KIND, page.tid(), page.bound()));
-    cursor.forget();
+    lastRead = null;
   }
 
   private void reach(long tid, long id) {
@@ -232,7 +229,7 @@ public final class Dates {
   }
 
   private void store() {
-    stored.put(Keys.of(KIND, openTid, openLast), encode());
+    stored.put(Keys.of(KIND, openTid, openLast), StoredPage.encode(openCreated, open));
     whenStored.accept(new Page(openTid, openLast, openCreated, List.copyOf(open)));
     open.clear();
     openCreated = 0;
@@ -240,20 +237,22 @@ public final class Dates {
 
   /** What a commit did to the object, or null if it did not use it or has been judged. */
   public @Nullable Change find(long tid, long id) {
-    return cursor.find(tid, id);
-  }
-
-  /** Most commits have one page, and a look-up costs less than a seek. */
-  private @Nullable Page lastOrCovering(long tid, long id) {
-    byte[] last = stored.get(Keys.of(KIND, tid, LAST));
-    Page page = last == null ? null : decode(tid, LAST, last);
-    return page != null && id < page.firstId() ? covering(tid, id) : page;
+    if (lastRead == null || !lastRead.covers(tid, id)) {
+      // Most commits have one page, and a look-up costs less than a seek.
+      byte[] last = stored.get(Keys.of(KIND, tid, LAST));
+      lastRead = last == null ? null : new StoredPage(tid, LAST, last, LAST);
+      if (lastRead != null && !lastRead.covers(tid, id)) {
+        lastRead = covering(tid, id);
+      }
+    }
+    return lastRead == null ? null : lastRead.find(id);
   }
 
   /** The page of a commit that would hold the object's change. */
-  @Nullable Page covering(long tid, long id) {
-    List<Page> pages = read(Keys.of(KIND, tid, id), tid, 1);
-    return pages.isEmpty() ? null : pages.getFirst();
+  @Nullable StoredPage covering(long tid, long id) {
+    try (KeyValueReader.Scan scan = stored.scan(Keys.of(KIND, tid, id), Keys.of(KIND, tid + 1))) {
+      return scan.next() ? new StoredPage(tid, Keys.number(scan.key(), 1), scan.value(), id) : null;
+    }
   }
 
   int pageChanges() {
@@ -273,61 +272,7 @@ public final class Dates {
     return pages;
   }
 
-  private byte[] encode() {
-    Encoder out = new Encoder().number(openCreated);
-    long id = 0;
-    long previous = 0;
-    for (Change change : open) {
-      long[][] lists = listsOf(change);
-      int flags = (change.adrift() ? ADRIFT : 0) | (change.harmless() ? HARMLESS : 0);
-      for (int i = 0; i < lists.length; i++) {
-        flags |= lists[i].length > 0 ? FIRST_LIST << i : 0;
-      }
-      out.number(change.id() - id).signed(change.previous() - previous).number(flags);
-      id = change.id();
-      previous = change.previous();
-      for (long[] list : lists) {
-        if (list.length > 0) {
-          out.numbers(list, id);
-        }
-      }
-    }
-    return out.toArray();
-  }
-
-  private static long[][] listsOf(Change change) {
-    return new long[][] {
-      change.referents().added(),
-      change.referents().dropped(),
-      change.referrers().added(),
-      change.referrers().dropped()
-    };
-  }
-
   static Page decode(long tid, long bound, byte[] bytes) {
-    Decoder in = new Decoder(bytes);
-    int created = (int) in.number();
-    List<Change> changes = new ArrayList<>();
-    long id = 0;
-    long previous = 0;
-    while (in.remaining() > 0) {
-      id += in.number();
-      previous += in.signed();
-      long flags = in.number();
-      long[][] lists = new long[4][];
-      for (int i = 0; i < lists.length; i++) {
-        lists[i] = (flags & FIRST_LIST << i) == 0 ? LongArrays.EMPTY_ARRAY : in.numbers(id);
-      }
-      changes.add(
-          new Change(
-              tid,
-              id,
-              previous,
-              (flags & ADRIFT) != 0,
-              (flags & HARMLESS) != 0,
-              new ReferenceDiff(lists[0], lists[1]),
-              new ReferenceDiff(lists[2], lists[3])));
-    }
-    return new Page(tid, bound, created, changes);
+    return new StoredPage(tid, bound, bytes, bound).whole();
   }
 }

@@ -8,17 +8,17 @@ import winnow.model.IdSet;
  * the objects whose references it changed, and the page that was read last.
  */
 final class PagedCommit {
-  private static final int BYTES_A_CHANGE = 160;
+  private static final int BYTES_A_CHANGE = 16;
 
   private final long tid;
-  private final PageCursor pages;
-  private final int pageChanges;
+  private final Dates dates;
   private final long mostBytes;
   private final IdSet ids = new IdSet();
 
   /** Ids above this one found no room, so any of them may be in the pages. */
   private long listedThrough = Long.MAX_VALUE;
 
+  private @Nullable StoredPage lastRead;
   private long idBytes;
   private long changes;
   private long references;
@@ -31,8 +31,7 @@ final class PagedCommit {
   PagedCommit(long tid, Dates dates, long mostBytes) {
     this.tid = tid;
     this.mostBytes = mostBytes;
-    pages = new PageCursor(dates::covering);
-    pageChanges = dates.pageChanges();
+    this.dates = dates;
   }
 
   long tid() {
@@ -53,7 +52,7 @@ final class PagedCommit {
     if (id <= listedThrough) {
       ids.add(id);
     }
-    if (changes++ % pageChanges == 0) {
+    if (changes++ % dates.pageChanges() == 0) {
       pageBytes = 0;
       idBytes = ids.bytes();
       listedThrough = idBytes > mostBytes ? Math.min(id, listedThrough) : listedThrough;
@@ -65,7 +64,13 @@ final class PagedCommit {
 
   /** Null unless it changed the object's references. */
   Dates.@Nullable Change find(long id) {
-    Dates.Change change = id > listedThrough || ids.contains(id) ? pages.find(tid, id) : null;
+    if (id <= listedThrough && !ids.contains(id)) {
+      return null;
+    }
+    if (lastRead == null || !lastRead.covers(tid, id)) {
+      lastRead = dates.covering(tid, id);
+    }
+    Dates.Change change = lastRead == null ? null : lastRead.find(id);
     return change == null || change.references() == 0 ? null : change;
   }
 }

@@ -88,13 +88,33 @@ class PastTest {
   @Test
   void beyondTheEpochTheyAreEnteredWithoutASeekForEachObject() {
     Files files = new Files();
-    files.commit(8);
+    files.commit(14);
     long entered = files.counters.get("past_pages_entered").sum();
     long seeks = files.stored.scans;
     files.commit(1);
 
     assertThat(entered).isPositive();
     assertThat(files.stored.scans - seeks).isLessThan(10);
+  }
+
+  @Test
+  void aLookUpFindsExactlyTheCommitsChangesInAnyOrder() {
+    Random random = new Random(1);
+    Dates dates = new Dates(new Unbuffered(), 5, _ -> {});
+    Set<Long> changed = new TreeSet<>(random.longs(40, 0, 100).boxed().toList());
+    for (long id : changed) {
+      var diff = new ReferenceDiff(new long[] {id + 1}, new long[] {id + 1_000});
+      dates.add(new Dates.Change(7, id, id % 3, false, diff, diff));
+    }
+    dates.finish(7);
+
+    for (long id = 0, turn = 0; turn < 2_000; turn++) {
+      id = Math.floorMod(id + random.nextInt(-6, 8), 110);
+      Dates.Change found = dates.find(7, id);
+      assertThat(
+              found == null ? List.of() : List.of(found.previous(), found.referrers().dropped()[0]))
+          .isEqualTo(changed.contains(id) ? List.of(id % 3, id + 1_000) : List.of());
+    }
   }
 
   private static final class Files {
