@@ -48,7 +48,7 @@ final class Agenda {
       boolean everyDrop,
       int share,
       long mostWeight,
-      Consumer<List<JudgeCalls.DatedRow>> keep) {
+      Consumer<JudgeCalls.DatedRows> keep) {
     Replica replica = source.replica();
     Viewpoint view = source.view();
     long after = source.after();

@@ -49,6 +49,7 @@ final class Budget {
   private final long mostLooks;
   private final Long2ObjectOpenHashMap<Spent> byCommit = new Long2ObjectOpenHashMap<>();
   private double nextHalving = FIRST_HALVING;
+  private double peak;
   private long rows;
 
   /** For the next round: the rows that are wanted, and the tasks that wait. */
@@ -101,8 +102,12 @@ final class Budget {
     return agenda.through();
   }
 
-  /** What it has spent, as a share of what a pass should. */
+  /** The most that it has held or spent at once, as a share of what a pass should. */
   double fullness() {
+    return Math.max(peak, fullnessNow());
+  }
+
+  private double fullnessNow() {
     return Math.max(
         Math.max(charged(), steps / STEPS_A_ROW) / mostRows,
         rounds / (double) limits.commitRounds());
@@ -136,6 +141,7 @@ final class Budget {
 
   /** The wanted rows are about to be fetched, as far as their commits are still in the pass. */
   void beginRound() {
+    peak = fullness();
     wanted = 0;
     waiters = 0;
   }
@@ -189,7 +195,7 @@ final class Budget {
 
   void endRound() {
     rounds++;
-    nextHalving = Math.clamp(fullness() + BETWEEN_HALVINGS, FIRST_HALVING, nextHalving);
+    nextHalving = Math.clamp(fullnessNow() + BETWEEN_HALVINGS, FIRST_HALVING, nextHalving);
   }
 
   /** For work from a TID on, with a row that is known only through another. */
@@ -216,13 +222,13 @@ final class Budget {
   }
 
   private void halveIfFull() {
-    if (fullness() > nextHalving) {
+    if (fullnessNow() > nextHalving) {
       long[] commits = byCommit.keySet().longStream().filter(tid -> tid <= end()).toArray();
       Arrays.sort(commits);
       agenda.endAt(commits.length == 0 ? end() : commits[(commits.length - 1) / 2]);
       wasHalved |= commits.length > 1;
       wanted = Math.min(wanted, kept().mapToLong(it -> it.wanted).sum());
-      nextHalving = Math.max(FIRST_HALVING, fullness() + BETWEEN_HALVINGS);
+      nextHalving = Math.max(FIRST_HALVING, fullnessNow() + BETWEEN_HALVINGS);
     }
   }
 

@@ -40,6 +40,9 @@ final class Cell {
   /** The seats whose paths begin at it. */
   List<Doubt.Seat> watchers = List.of();
 
+  /** See {@link Cells#leavesOf}. */
+  long @Nullable [] leaves;
+
   /** Whether a commit has paid for its row. */
   boolean isPaidFor;
 
@@ -67,6 +70,19 @@ final class Cell {
   static DatedRow emptyRow(long id, Rank rank, boolean marked) {
     return new DatedRow(
         id, rank, Hints.ABSENT, Hints.ABSENT, marked, Long.MAX_VALUE, NO_LINKS, NO_LINKS);
+  }
+
+  /** Whether nothing but its support referred to it, through this TID. */
+  boolean hasOnlyItsSupport(long tid) {
+    return row.knownThrough() >= tid
+        && row.referrers().changed().length == 0
+        && row.referrers().isOnly(support)
+        && Times.isEmpty(pinned);
+  }
+
+  /** Whether a commit dropped a reference to it. */
+  boolean lostAReferrerAt(long tid) {
+    return row.referrers().changed().length > 0 && referrers().lostOneAt(tid);
   }
 
   int weight() {

@@ -2,6 +2,7 @@ package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -40,6 +41,10 @@ final class Cells {
   private final RowSource source;
   private final Budget budget;
   private final Cell purged;
+
+  /** Stands for every leaf. No way to the root leads through one, so it is always in doubt. */
+  private final Cell leaf;
+
   private final Long2ObjectMap<long[]> pinned = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Cell> cells = new Long2ObjectOpenHashMap<>();
   private final Queue<Cell> queue = new PriorityQueue<>(Comparator.comparing(cell -> cell.rank));
@@ -56,14 +61,18 @@ final class Cells {
     }
     purged = new Cell(Cell.emptyRow(-1, Rank.TOP, true), source.after(), Times.NONE);
     purged.isPaidFor = true;
+    leaf = new Cell(Cell.emptyRow(-2, Rank.TOP, true), source.after(), Times.NONE);
+    leaf.isPaidFor = true;
     Cell root = new Cell(Cell.emptyRow(Ids.ROOT, Rank.BOTTOM, false), source.after(), Times.NONE);
     root.isPaidFor = true;
     cells.put(Ids.ROOT, root);
   }
 
   /** A row that it has already stays as it is, since the pass may have relied on it. */
-  void hold(List<DatedRow> rows) {
-    for (DatedRow row : rows) {
+  void hold(JudgeCalls.DatedRows reply) {
+    reply.leaves().forEach(id -> cells.putIfAbsent(id, leaf));
+    budget.hold(reply.leaves().size() / JudgeCalls.DatedRows.LEAVES_AS_A_ROW);
+    for (DatedRow row : reply.rows()) {
       if (!cells.containsKey(row.id())) {
         long[] pin = pinned.getOrDefault(row.id(), Times.NONE);
         cells.put(row.id(), new Cell(row, source.after(), pin));
@@ -81,6 +90,22 @@ final class Cells {
   long[] doubtOf(long id) {
     Cell cell = cells.get(id);
     return cell == null ? Times.NONE : cell.doubt;
+  }
+
+  /** The leaves that rest on an object which has come into doubt. Their fate is its own. */
+  long[] leavesOf(Cell cell) {
+    if (cell.leaves == null) {
+      References referents = cell.referents();
+      LongArrayList found = new LongArrayList(0);
+      for (int i = 0; i < referents.size() && !cell.isMarked; i++) {
+        if (cells.get(referents.at(i)) == leaf
+            && Times.has(referents.timesAt(i), source.after() + 1)) {
+          found.add(referents.at(i));
+        }
+      }
+      cell.leaves = found.toLongArray();
+    }
+    return cell.leaves;
   }
 
   /** The task may use all but the object's references. */
@@ -102,7 +127,13 @@ final class Cells {
     }
     boolean isNew = !cell.isPaidFor;
     cell.isPaidFor = true;
-    task.accept(cell, budget.look(times, isNew));
+    run(task, cell, budget.look(times, isNew), isDownward);
+  }
+
+  private void run(Task task, Cell cell, long[] times, boolean isDownward) {
+    if (cell != leaf || !isDownward) {
+      task.accept(cell, times);
+    }
   }
 
   /** The task may use the object's references, at its TIDs and at the one after. */
@@ -129,7 +160,10 @@ final class Cells {
     pageWaiters.add(new PageWaiter(list, times, task));
   }
 
-  /** Runs the task for each referent, with those of the TIDs at which the object referred to it. */
+  /**
+   * Runs the task for each referent but the leaves, with those of the TIDs at which the object
+   * referred to it.
+   */
   void withReferents(Cell cell, long[] times, Task task) {
     withReferences(cell, times, (_, at) -> withReferentsFrom(0, cell, at, task));
   }
@@ -193,7 +227,8 @@ final class Cells {
     source.replica().counters().get("judge_rounds").increment();
     for (Waiter waiter : forRows) {
       budget.pause();
-      waiter.task().accept(cells.getOrDefault(waiter.id(), purged), budget.within(waiter.times()));
+      Cell cell = cells.getOrDefault(waiter.id(), purged);
+      run(waiter.task(), cell, budget.within(waiter.times()), waiter.isDownward());
     }
     for (PageWaiter waiter : forPages) {
       budget.pause();
@@ -239,7 +274,7 @@ final class Cells {
                         weight * own.size())));
     IdSet unread = new IdSet();
     for (JudgeCalls.DatedRows reply : source.ask(requests)) {
-      hold(reply.rows());
+      hold(reply);
       unread.addAll(reply.unread());
       for (DatedRow row : reply.rows()) {
         if (abridged.remove(row.id())) {

@@ -16,6 +16,7 @@ import winnow.collector.reading.Reading;
 import winnow.collector.reading.Viewpoint;
 import winnow.model.IdSet;
 import winnow.model.Ids;
+import winnow.model.log.JudgeRecord;
 import winnow.replica.Replica;
 
 /**
@@ -34,6 +35,8 @@ final class DatedRowReader {
   private final int fewChanges;
   private final Long2ObjectMap<Row> known;
   private final IdSet unread = new IdSet();
+  private final IdSet leaves = new IdSet();
+  private int leavesRead;
   private long room;
 
   /**
@@ -57,7 +60,7 @@ final class DatedRowReader {
     fewChanges = index.limits().inlineLinks() / 2;
   }
 
-  /** It leaves out those that have been purged, and those that stay {@link #unread}. */
+  /** It leaves out those that have been purged, leaves, and those for which it has no room. */
   List<DatedRow> read(IdSet ids) {
     List<DatedRow> rows = new ArrayList<>();
     reading.expecting(ids);
@@ -75,9 +78,9 @@ final class DatedRowReader {
     return rows;
   }
 
-  /** Those for which it had no room. */
-  IdSet unread() {
-    return unread;
+  /** The rows, with all that it has left out as leaves or for lack of room. */
+  JudgeCalls.DatedRows reply(List<DatedRow> rows) {
+    return new JudgeCalls.DatedRows(rows, leaves, unread);
   }
 
   /** Rows that the pass holds already, with up to so many of their changes. */
@@ -95,7 +98,8 @@ final class DatedRowReader {
     IdSet seen = tops.copy();
     for (DatedRow top : tops.isEmpty() ? List.<DatedRow>of() : read) {
       List<DatedRow> chain = new ArrayList<>(tops.contains(top.id()) ? List.of(top) : List.of());
-      for (int at = 0; at < chain.size() && chain.size() < ROWS_AHEAD; at++) {
+      int most = leavesRead + ROWS_AHEAD;
+      for (int at = 0; at < chain.size() && chain.size() + leavesRead < most; at++) {
         for (long id : chain.get(at).referents().ids()) {
           boolean isLocal = Ids.partition(id, replica.partitions()) == replica.partition();
           if (isLocal && id != Ids.ROOT && seen.add(id)) {
@@ -124,9 +128,28 @@ final class DatedRowReader {
     if (row == null || row.used() > after) {
       row = reading.again(id, after);
     }
-    if (row != null) {
-      rows.add(dated(row, mostChanges));
+    DatedRow dated = row == null ? null : dated(row, mostChanges);
+    if (dated != null && mostChanges < 0 && isLeaf(dated)) {
+      leaves.add(id);
+      room -= ++leavesRead % JudgeCalls.DatedRows.LEAVES_AS_A_ROW == 0 ? 1 : 0;
+    } else if (dated != null) {
+      rows.add(dated);
     }
+  }
+
+  private boolean isLeaf(DatedRow row) {
+    boolean isStill = row.knownThrough() >= through && row.changes() == 0;
+    return isStill
+        && !row.marked()
+        && row.rank().major() <= after
+        && row.referrers().isOnly(row.support())
+        && (row.referents().isEmpty() || row.referents().isOnly(row.support()))
+        && !isPinned(row.id());
+  }
+
+  private boolean isPinned(long id) {
+    List<JudgeRecord.Pin> pins = index.marks().judged().pins();
+    return !pins.isEmpty() && pins.stream().anyMatch(pin -> pin.id() == id);
   }
 
   /** If the row was used after the verdict, it must have just been read. */

@@ -48,6 +48,7 @@ final class Doubt {
   private final int longestClimb;
   private final List<Cell> fallen = new ArrayList<>();
   private final List<Seat> seats = new ArrayList<>();
+  private boolean isFallingAtOnce;
 
   Doubt(Cells cells, Budget budget, int longestClimb) {
     this.cells = cells;
@@ -74,7 +75,9 @@ final class Doubt {
     if (cell.isMarked || cell.id == Ids.ROOT || Times.isEmpty(times)) {
       return;
     }
-    if (cell.support == from.id) {
+    if (cell.support == from.id && !isFallingAtOnce && cell.hasOnlyItsSupport(budget.end())) {
+      fallAtOnce(cell, times);
+    } else if (cell.support == from.id) {
       unseat(cell, times);
     } else if (cell.support == Hints.ABSENT) {
       // Any referrer may have been its support. From here on it has a known one.
@@ -91,6 +94,17 @@ final class Doubt {
     long[] fresh = Times.minus(times, cell.unseated);
     cell.unseated = Times.or(cell.unseated, fresh);
     cells.queue(cell, fresh);
+  }
+
+  /** It has no seat to search for. What rests on it is queued, or a chain would fill the stack. */
+  private void fallAtOnce(Cell cell, long[] times) {
+    long[] fresh = Times.minus(times, cell.unseated);
+    if (!Times.isEmpty(fresh)) {
+      cell.unseated = Times.or(cell.unseated, fresh);
+      isFallingAtOnce = true;
+      fall(cell, fresh);
+      isFallingAtOnce = false;
+    }
   }
 
   private void fall(Cell cell, long[] times) {

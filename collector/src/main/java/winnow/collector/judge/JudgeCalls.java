@@ -72,7 +72,7 @@ final class JudgeCalls {
       long[] ids,
       long[] creators,
       int[] created,
-      List<DatedRow> rows,
+      DatedRows rows,
       boolean orphansInUse)
       implements Answer {}
 
@@ -96,9 +96,15 @@ final class JudgeCalls {
       long mostWeight)
       implements Question, Request<DatedRows> {}
 
-  /** {@code unread} are those of the ids for which there was no room. */
+  /**
+   * @param leaves objects that need no row, since each is reachable exactly when its support is.
+   *     They have no mark, and through the lens's commit are linked to nothing but that support
+   * @param unread those of the ids for which there was no room
+   */
   @Tag(2)
-  record DatedRows(List<DatedRow> rows, IdSet unread) implements Answer {}
+  record DatedRows(List<DatedRow> rows, IdSet leaves, IdSet unread) implements Answer {
+    static final int LEAVES_AS_A_ROW = 8;
+  }
 
   /**
    * A row from which the object's references can be told, at any TID after the last verdict and
@@ -136,6 +142,14 @@ final class JudgeCalls {
    * @param changedAt for each, twice its TID's distance from the verdict, plus 1 if it is a drop
    */
   record Side(long[] ids, boolean whole, long[] changed, long[] changedAt) {
+    boolean isEmpty() {
+      return whole && ids.length == 0;
+    }
+
+    boolean isOnly(long id) {
+      return whole && ids.length == 1 && ids[0] == id;
+    }
+
     long tidAt(int change) {
       return changedAt[change] / 2;
     }

@@ -205,13 +205,13 @@ public final class JudgeService {
     }
 
     /** With many partitions, each round that this saves would have asked most of them. */
-    private List<JudgeCalls.DatedRow> withNeighbours(IdSet own) {
+    private JudgeCalls.DatedRows withNeighbours(IdSet own) {
       var reader =
           new DatedRowReader(
               replica, index, request.view(), request.after(), read, request.mostWeight());
       List<JudgeCalls.DatedRow> rows = reader.read(own);
       if (replica.partitions() <= replica.tuning(JudgeTuning.STANDARD).askAllUpTo()) {
-        return rows;
+        return reader.reply(rows);
       }
       IdSet near = new IdSet();
       for (JudgeCalls.DatedRow row : rows) {
@@ -224,7 +224,7 @@ public final class JudgeService {
         }
       }
       rows.addAll(reader.read(near.without(own)));
-      return rows;
+      return reader.reply(rows);
     }
   }
 
@@ -241,7 +241,7 @@ public final class JudgeService {
     List<JudgeCalls.DatedRow> rows = reader.read(request.ids().without(request.extended()));
     rows.addAll(reader.below(request.chains(), rows));
     rows.addAll(reader.extended(request.extended(), request.mostChanges()));
-    return new JudgeCalls.DatedRows(rows, reader.unread());
+    return reader.reply(rows);
   }
 
   /** A verdict removes the dates of its commits, so what was read since may lack some. */

@@ -1,11 +1,12 @@
 package winnow.collector.judge;
 
 import com.google.common.collect.Iterables;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import winnow.model.IdSet;
 import winnow.model.log.JudgeRecord;
@@ -39,8 +40,8 @@ final class Pass {
   Pass(RowSource source, Judged before, PassSize size, int share) {
     this.source = source;
     this.before = before;
-    List<JudgeCalls.DatedRow> rows = new ArrayList<>();
-    agenda = Agenda.list(source, false, share, 2 * size.rows(), rows::addAll);
+    List<JudgeCalls.DatedRows> rows = new ArrayList<>();
+    agenda = Agenda.list(source, false, share, 2 * size.rows(), rows::add);
     for (JudgeRecord.Pin pin : before.standingPins()) {
       // Its object is in no queue, so it must get a real support before it can be orphaned.
       agenda.endAt(pin.paste());
@@ -48,7 +49,7 @@ final class Pass {
     }
     budget = new Budget(source, agenda, size, share);
     cells = new Cells(source, budget, before.standingPins());
-    cells.hold(rows);
+    rows.forEach(cells::hold);
     doubt = new Doubt(cells, budget, source.limits().searching().confirmRounds());
     rescue = new Rescue(cells, budget);
   }
@@ -110,42 +111,47 @@ final class Pass {
   }
 
   /** By commit. A commit with more orphans than its share ends the pass. */
-  private Long2ObjectSortedMap<Tally> count() {
-    Long2ObjectSortedMap<Tally> tallies = new Long2ObjectRBTreeMap<>();
+  private List<Tally> count() {
+    Long2ObjectMap<Tally> tallies = new Long2ObjectOpenHashMap<>();
     long first = source.after() + 1;
     long end = budget.end();
     for (Cell cell : Iterables.concat(doubt.fallen(), rescue.revived())) {
       long[] gaps = Times.minus(cell.doubt, cell.rescued);
+      long[] leaves = cells.leavesOf(cell);
       if (cell.isMarked && !Times.has(gaps, first)) {
-        tallies.computeIfAbsent(first, Tally::new).addReturned();
+        tallies.computeIfAbsent(first, Tally::new).addReturned(1);
       }
       for (int i = 0; i < gaps.length && gaps[i] <= end; i += 2) {
         if (!cell.isMarked || gaps[i] > first) {
-          tallies.computeIfAbsent(gaps[i], Tally::new).addOrphan(cell, gaps[i + 1] > end);
+          tallies.computeIfAbsent(gaps[i], Tally::new).addOrphan(cell, leaves, gaps[i + 1] > end);
         }
         if (gaps[i + 1] <= end) {
-          tallies.computeIfAbsent(gaps[i + 1], Tally::new).addReturned();
+          tallies.computeIfAbsent(gaps[i + 1], Tally::new).addReturned(1 + leaves.length);
         }
       }
     }
-    for (var commit : tallies.long2ObjectEntrySet()) {
-      if (commit.getValue().orphans() > budget.share()) {
-        agenda.endBeforeLarge(commit.getLongKey());
+    List<Tally> inOrder =
+        tallies.values().stream()
+            .filter(tally -> tally.tid() <= end)
+            .sorted(Comparator.comparingLong(Tally::tid))
+            .toList();
+    for (Tally tally : inOrder) {
+      if (tally.orphans() > budget.share()) {
+        agenda.endBeforeLarge(tally.tid());
         return count();
       }
     }
-    return tallies.headMap(end + 1);
+    return inOrder;
   }
 
   private JudgeRecord.Verdict verdict(long name) {
     List<JudgeRecord.Size> sizes = new ArrayList<>();
     List<JudgeRecord.Orphans> orphans = new ArrayList<>();
     long reachable = before.reachable();
-    for (var commit : count().long2ObjectEntrySet()) {
-      Tally tally = commit.getValue();
-      reachable += agenda.takeCreatedThrough(commit.getLongKey() - 1);
+    for (Tally tally : count()) {
+      reachable += agenda.takeCreatedThrough(tally.tid() - 1);
       if (tally.orphans() > 0) {
-        sizes.add(new JudgeRecord.Size(commit.getLongKey(), tally.orphans(), reachable));
+        sizes.add(new JudgeRecord.Size(tally.tid(), tally.orphans(), reachable));
       }
       reachable += tally.returned() - tally.orphans();
       orphans.addAll(tally.byTop(source.limits().probeRows()));
@@ -165,7 +171,7 @@ final class Pass {
         sizes,
         orphans,
         revived,
-        new Ranking(end, doubt.seats(), rescue.steps()).lines(),
+        new Ranking(end, doubt.seats(), rescue.steps()).lines(cells),
         JudgeRecord.OfBuild.NONE,
         false,
         isAnySweptEarly ? source.copies().asked() : List.of());

@@ -32,13 +32,21 @@ final class Ranking {
     }
   }
 
-  /** A marked object always gets one, since a sweep may have changed its rank meanwhile. */
-  List<Lowered> lines() {
+  /**
+   * A marked object always gets one, since a sweep may have changed its rank meanwhile. Leaves move
+   * up with their supports.
+   */
+  List<Lowered> lines(Cells cells) {
     List<Lowered> lines = new ArrayList<>();
     best.forEach(
         (cell, line) -> {
           if (cell.isMarked || line.support() != cell.support || !line.rank().equals(cell.rank)) {
             lines.add(line);
+          }
+          if (cell.rank.isBelow(line.rank())) {
+            for (long leaf : cells.leavesOf(cell)) {
+              lines.add(new Lowered(leaf, line.rank().plus(Rank.GAP), cell.id));
+            }
           }
         });
     return lines;

@@ -32,6 +32,9 @@ final class Rescue {
 
   /** For an unmarked object that is in doubt. */
   void askReferrers(Cell fallen) {
+    if (fallen.hasOnlyItsSupport(budget.end())) {
+      return; // That is in doubt whenever this is, and will tell it if it is rescued.
+    }
     new Inquiry(cells, budget, fallen, fallen.doubt) {
       @Override
       void ask(Cell referrer, long[] times) {

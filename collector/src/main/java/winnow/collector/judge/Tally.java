@@ -17,9 +17,19 @@ final class Tally {
   /** The trash looks through a commit's groups one by one. */
   private static final int MOST_TOPS = 256;
 
+  private record Lasting(Cell cell, long[] leaves) {
+    void addTo(IdSet ids) {
+      ids.add(cell.id);
+      for (long leaf : leaves) {
+        ids.add(leaf);
+      }
+    }
+  }
+
   private final long tid;
   private final List<Cell> orphans = new ArrayList<>();
-  private final List<Cell> lasting = new ArrayList<>();
+  private final List<Lasting> lasting = new ArrayList<>();
+  private long count;
   private long returned;
 
   Tally(long tid) {
@@ -29,19 +39,24 @@ final class Tally {
   /**
    * @param lasts whether it is still detached by this commit at the pass's end
    */
-  void addOrphan(Cell cell, boolean lasts) {
+  void addOrphan(Cell cell, long[] leaves, boolean lasts) {
     orphans.add(cell);
+    count += 1 + leaves.length;
     if (lasts) {
-      lasting.add(cell);
+      lasting.add(new Lasting(cell, leaves));
     }
   }
 
-  void addReturned() {
-    returned++;
+  void addReturned(int objects) {
+    returned += objects;
   }
 
-  int orphans() {
-    return orphans.size();
+  long tid() {
+    return tid;
+  }
+
+  long orphans() {
+    return count;
   }
 
   long returned() {
@@ -61,8 +76,9 @@ final class Tally {
     List<Cell> tops = new ArrayList<>(orphans);
     tops.removeIf(cell -> !isTop(cell, all));
     tops.sort(Comparator.comparingLong(cell -> cell.id));
-    if (orphans.size() > few && tops.size() > MOST_TOPS) {
-      IdSet ids = IdSet.of(lasting.stream().mapToLong(cell -> cell.id).toArray());
+    if (count > few && tops.size() > MOST_TOPS) {
+      IdSet ids = new IdSet();
+      lasting.forEach(each -> each.addTo(ids));
       long top =
           tops.stream()
               .mapToLong(cell -> cell.id)
@@ -74,12 +90,13 @@ final class Tally {
     Long2LongMap topOf = new Long2LongOpenHashMap(orphans.size());
     spread(tops, all, topOf);
     Map<Long, IdSet> groups = new TreeMap<>();
-    for (Cell cell : lasting) {
+    for (Lasting each : lasting) {
+      Cell cell = each.cell();
       // An interrupted search of this commit may have hidden that one was created as a top.
       if (!topOf.containsKey(cell.id)) {
         spread(new ArrayList<>(List.of(cell)), all, topOf);
       }
-      groups.computeIfAbsent(topOf.get(cell.id), _ -> new IdSet()).add(cell.id);
+      each.addTo(groups.computeIfAbsent(topOf.get(cell.id), _ -> new IdSet()));
     }
     List<JudgeRecord.Orphans> found = new ArrayList<>(groups.size());
     groups.forEach((top, ids) -> found.add(new JudgeRecord.Orphans(tid, top, ids)));
@@ -88,7 +105,7 @@ final class Tally {
 
   /** The commit dropped a reference to it, or created it outside its other orphans. */
   private boolean isTop(Cell cell, Long2ObjectMap<Cell> all) {
-    return cell.referrers().lostOneAt(tid)
+    return cell.lostAReferrerAt(tid)
         || (cell.rank.major() == tid && !all.containsKey(cell.support));
   }
 
