@@ -194,14 +194,15 @@ public final class Marks {
   public boolean isHarmless(Dates.Change change) {
     return change.harmless()
         && change.tid() > allInDoubtThrough
-        && !changedSinceUse.containsKey(change.id());
+        && !changedSinceUse.containsKey(change.id())
+        && !trash.isInALargeDetach(change.id());
   }
 
   void apply(long tid, JudgeRecord record) {
     switch (record) {
       case JudgeRecord.Piece piece when piece.orphans().commit() > judged.through() ->
           drafts.add(tid, piece);
-      case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> follow(tid, verdict);
+      case JudgeRecord.Verdict verdict when judged.isFollowedBy(verdict) -> follow(verdict);
       default -> {}
     }
   }
@@ -265,15 +266,12 @@ public final class Marks {
     totals.flush();
   }
 
-  private void follow(long tid, JudgeRecord.Verdict verdict) {
+  private void follow(JudgeRecord.Verdict verdict) {
     long through = verdict.result().through();
     boolean adopts = through > judged.through() || verdict.marksOverflow();
     Drafts.Draft draft = drafts.of(adopts ? verdict.attempt() : 0);
     drafts.keepOnly(adopts ? 0 : verdict.attempt());
 
-    if (verdict.attempt() != 0 || !verdict.searched().isEmpty()) {
-      allInDoubtThrough = tid;
-    }
     revive(draft.revived());
     revive(verdict.revived());
     verdict.lines().forEach(line -> seat(line, verdict.mayRaise()));

@@ -49,6 +49,8 @@ final class Budget {
   private final long mostLooks;
   private final Long2ObjectOpenHashMap<Spent> byCommit = new Long2ObjectOpenHashMap<>();
   private double nextHalving = FIRST_HALVING;
+  private long lastCharged = -1;
+  private Spent lastSpent = new Spent();
   private double peak;
   private long rows;
 
@@ -80,6 +82,10 @@ final class Budget {
   /** Whether a commit that is still in the pass took more than it usually may. */
   boolean tookAMidSizedCommit() {
     return kept().anyMatch(it -> it.rows > limits.probeRows() || it.looks > limits.commitLooks());
+  }
+
+  int rounds() {
+    return rounds;
   }
 
   boolean wasHalved() {
@@ -233,6 +239,10 @@ final class Budget {
   }
 
   private Spent spentBy(long tid) {
-    return byCommit.computeIfAbsent(tid, _ -> new Spent());
+    if (tid != lastCharged) {
+      lastCharged = tid;
+      lastSpent = byCommit.computeIfAbsent(tid, _ -> new Spent());
+    }
+    return lastSpent;
   }
 }

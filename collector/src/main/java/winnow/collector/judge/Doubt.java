@@ -151,7 +151,7 @@ final class Doubt {
     private void climb(Path path, long[] asked) {
       Cell top = path.cell();
       long[] times = Times.minus(Times.and(asked, left), top.doubt);
-      if (Times.isEmpty(times)) {
+      if (Times.isEmpty(times) || (top.support == cell.id && top.hasOnlyItsSupport(budget.end()))) {
         return;
       }
       if (top.id == Ids.ROOT || Slots.fit(path.length() - 1, top.rank, cell.rank)) {

@@ -39,6 +39,7 @@ public final class Judge {
   /** For so long a pass repeats a call, as to a partition whose copies are all behind the log. */
   private static final long PASS_PATIENCE_MS = 8_000;
 
+  private static final long TIDS_A_MS = 1_000;
   private static final long LONG_WALK_MS = 1_000;
   private static final long NOTEWORTHY_DELAY_MS = 10_000;
 
@@ -205,14 +206,27 @@ public final class Judge {
     IndexClient patient =
         copies.repeatingWith(verdicts.repeater(PASS_PATIENCE_MS)).waitingTimes(Round.TIMEOUTS);
     var source = new RowSource(replica, patient, index.limits(), view(end, false, 0), after);
+    long beganMs = replica.loop().millis();
     Pass pass = new Pass(source, verdicts.last(), passSize, share.rows());
+    long listedMs = replica.loop().millis();
     JudgeRecord.Verdict verdict = pass.judge(verdicts.newName());
+    long judgedMs = replica.loop().millis();
     long through = verdict.result().through();
     if (through > after) {
       verdicts.add(verdict);
       ordinary.note(after, verdict, pass.orphansInUse());
     }
     Budget spent = pass.budget();
+    if (replica.loop().millis() - beganMs > LONG_WALK_MS) {
+      LOG.info(
+          "a pass over {} ms of commits took {} ms to list them, {} ms in {} rounds, and {} ms to log {} entries",
+          (through - after) / TIDS_A_MS,
+          listedMs - beganMs,
+          judgedMs - listedMs,
+          spent.rounds(),
+          replica.loop().millis() - judgedMs,
+          verdict.entries());
+    }
     if (spent.tookAMidSizedCommit()) {
       share.wasUsed();
     }

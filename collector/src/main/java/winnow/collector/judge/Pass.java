@@ -154,7 +154,7 @@ final class Pass {
         sizes.add(new JudgeRecord.Size(tally.tid(), tally.orphans(), reachable));
       }
       reachable += tally.returned() - tally.orphans();
-      orphans.addAll(tally.byTop(source.limits().probeRows()));
+      orphans.addAll(tally.byTop(source.limits().probeRows(), agenda.createdBy(tally.tid()) > 0));
     }
     long end = budget.end();
     reachable += agenda.takeCreatedThrough(end);

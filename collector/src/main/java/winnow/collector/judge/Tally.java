@@ -66,10 +66,16 @@ final class Tally {
   /**
    * The orphans that last. Each counts for the nearest top that reaches it. If there are more than
    * {@code few} orphans and very many tops, one top stands for all.
+   *
+   * @param created whether the commit created any object
    */
-  List<JudgeRecord.Orphans> byTop(int few) {
+  List<JudgeRecord.Orphans> byTop(int few, boolean created) {
     if (lasting.isEmpty()) {
       return List.of();
+    }
+    List<Cell> dropped = orphans.stream().filter(cell -> cell.lostAReferrerAt(tid)).toList();
+    if (dropped.size() == 1 && !created) {
+      return List.of(new JudgeRecord.Orphans(tid, dropped.getFirst().id, lastingIds()));
     }
     Long2ObjectMap<Cell> all = new Long2ObjectOpenHashMap<>(orphans.size());
     orphans.forEach(cell -> all.put(cell.id, cell));
@@ -77,8 +83,7 @@ final class Tally {
     tops.removeIf(cell -> !isTop(cell, all));
     tops.sort(Comparator.comparingLong(cell -> cell.id));
     if (count > few && tops.size() > MOST_TOPS) {
-      IdSet ids = new IdSet();
-      lasting.forEach(each -> each.addTo(ids));
+      IdSet ids = lastingIds();
       long top =
           tops.stream()
               .mapToLong(cell -> cell.id)
@@ -101,6 +106,12 @@ final class Tally {
     List<JudgeRecord.Orphans> found = new ArrayList<>(groups.size());
     groups.forEach((top, ids) -> found.add(new JudgeRecord.Orphans(tid, top, ids)));
     return found;
+  }
+
+  private IdSet lastingIds() {
+    IdSet ids = new IdSet();
+    lasting.forEach(each -> each.addTo(ids));
+    return ids;
   }
 
   /** The commit dropped a reference to it, or created it outside its other orphans. */

@@ -47,7 +47,7 @@ final class JudgeMutants {
                   "Page.through(now, other.last()).ids()")),
           new Mutant(
               "harmless_until_changed", never(MARKS, "changedSinceUse.containsKey(change.id())")),
-          new Mutant("harmless_until_large", drop(MARKS, "allInDoubtThrough = tid;")),
+          new Mutant("harmless_until_large", never(MARKS, "trash.isInALargeDetach(change.id())")),
           new Mutant("check_the_border", swap(LARGE, "search.border()", "new IdSet()")),
           new Mutant(
               "pieces_saved",

@@ -64,7 +64,7 @@ public final class Trash {
 
   /** The mark of an object whose row has none. */
   public Mark largeMarkOf(long id) {
-    if (large.isEmpty() || !inLarge.contains(id)) {
+    if (!isInALargeDetach(id)) {
       return Mark.NONE;
     }
     if (!lastGroup.contains(id)) {
@@ -126,6 +126,10 @@ public final class Trash {
 
   public boolean isLarge(long commit) {
     return large.containsKey(commit);
+  }
+
+  public boolean isInALargeDetach(long id) {
+    return !large.isEmpty() && inLarge.contains(id);
   }
 
   /** Those of the ids that are in no large detach. */
