@@ -36,7 +36,7 @@ record Recipe(
             Tunings.collector(dice));
     List<Record> tunings =
         List.of(
-            new JudgeTuning(2),
+            new JudgeTuning(2, 2),
             Tunings.replica(dice),
             Tunings.audit(dice),
             Tunings.store(dice),

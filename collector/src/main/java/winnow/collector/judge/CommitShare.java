@@ -12,8 +12,6 @@ import winnow.replica.Replica;
  * that gains nothing, twice as many are judged by themselves before the next try.
  */
 final class CommitShare {
-  private static final int SHORTEST_RUN = 2;
-
   /** Commits that are judged further apart are no run. */
   private static final long QUIET_MS = 10_000;
 
@@ -21,7 +19,10 @@ final class CommitShare {
   private final CollectorTuning limits;
   private final PassSize passSize;
   private int run;
-  private int runToRaise = SHORTEST_RUN;
+
+  /** How often the run that raises the share has been doubled. */
+  private int vainTries;
+
   private long runAtMs;
 
   /** Whether a pass has used the raised share, since a commit was last judged by itself. */
@@ -37,16 +38,16 @@ final class CommitShare {
   int rows() {
     if (replica.loop().millis() - runAtMs > QUIET_MS) {
       run = 0;
-      runToRaise = SHORTEST_RUN;
+      vainTries = 0;
       hasGained = false;
     }
-    return run < runToRaise ? limits.probeRows() : raised();
+    return isRaised() ? raised() : limits.probeRows();
   }
 
   /** A pass has judged a commit that took more than the usual share. */
   void wasUsed() {
     runAtMs = replica.loop().millis();
-    runToRaise = SHORTEST_RUN;
+    vainTries = 0;
     hasGained = true;
   }
 
@@ -55,13 +56,17 @@ final class CommitShare {
    */
   void judgedAlone(long orphans, long newRanks) {
     runAtMs = replica.loop().millis();
-    if (run < runToRaise) {
+    if (!isRaised()) {
       run += orphans > 0 && orphans + newRanks <= raised() ? 1 : 0;
     } else if (!hasGained) {
       run = 0;
-      runToRaise *= 2;
+      vainTries++;
     }
     hasGained = false;
+  }
+
+  private boolean isRaised() {
+    return run >= (long) replica.tuning(JudgeTuning.STANDARD).shortestRun() << vainTries;
   }
 
   /** Before cluster version 7, a set that is swept early can be marked only from pieces. */

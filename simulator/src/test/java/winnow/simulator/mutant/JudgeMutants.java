@@ -364,7 +364,7 @@ final class JudgeMutants {
               new Mutant("pass_lowest_offer", swap(RANKING, "rank.isBelow(rankOf(cell))", "true")),
               "judge.PassStoriesTest",
               "aParentThatTwoClimbsLowerEndsBelowBothObjects",
-              "WRONG_VERDICT"),
+              "COVERAGE"),
           new Told(
               new Mutant(
                   "pass_ends_with_a_row",

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.judge.JudgeTuning;
 import winnow.gateway.Refusal;
 import winnow.model.IdSet;
 import winnow.model.Role;
@@ -120,6 +121,7 @@ class JudgeHistoriesTest {
       story =
           new Story(
               seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows, epochBytes)));
+      story.world.tune(batchRows > 3 ? JudgeTuning.STANDARD : JudgeTuning.WITHOUT_RUNS);
       backLinks = dice.oneOf(0.0, 0.3, 1.0);
     }
 

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import winnow.collector.index.CollectorTuning;
+import winnow.collector.judge.JudgeTuning;
 import winnow.model.Role;
 import winnow.model.log.JudgeRecord;
 import winnow.model.log.LedgerRecord;
@@ -96,6 +97,7 @@ class ManyUnseatedStoriesTest {
       this.past = past;
       dice = new Dice(new SplittableRandom(31L * seed));
       story = new Story(seed, new Layout(1, 0, 1, 3, 1, 4, Story.GRACE_MS, tuning()));
+      story.world.tune(JudgeTuning.WITHOUT_RUNS);
     }
 
     void run(boolean crashes) {
