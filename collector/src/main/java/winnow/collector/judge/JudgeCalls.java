@@ -223,6 +223,16 @@ final class JudgeCalls {
   /** It has dealt with the commits through this TID, of which so many dropped something. */
   record Overtaken(long through, int commits) {}
 
+  /**
+   * Asks which of these referrers no longer matter to a set with this horizon: they are reclaimed,
+   * and not for a later commit that is still unjudged.
+   */
+  @RequestId(value = 0x83d1f64b2a97c05eL, cost = Cost.PACED)
+  record FindGone(int partition, Viewpoint view, long horizon, IdSet ids)
+      implements Request<Gone> {}
+
+  record Gone(IdSet ids) {}
+
   /** Asks what one large commit did. */
   @RequestId(value = 0x5f3edd61a542fe21L, cost = Cost.PACED)
   record GetTouched(int partition, Viewpoint view) implements Request<Touched> {}

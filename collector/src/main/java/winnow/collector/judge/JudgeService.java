@@ -63,6 +63,7 @@ public final class JudgeService {
     network.serve(JudgeCalls.GetLinks.class, partition, service::links);
     network.serve(
         JudgeCalls.GetSpans.class, partition, ask -> new ReferrerSpans(replica, index, ask).read());
+    network.serve(JudgeCalls.FindGone.class, partition, service::gone);
     network.serve(JudgeCalls.GetTouched.class, partition, service::touched);
     network.serve(JudgeCalls.GetSupports.class, partition, service::supports);
     network.serve(JudgeCalls.FindFallen.class, partition, service::fallen);
@@ -255,6 +256,22 @@ public final class JudgeService {
     return new JudgeCalls.Linked(
         new Reading(replica, index, request.view())
             .page(request.id(), request.ofReferrers(), request.from(), request.limit()));
+  }
+
+  /** It foresees what a witness will accept. If it errs, the set only waits for the judge. */
+  private JudgeCalls.Gone gone(JudgeCalls.FindGone request) {
+    replica.awaitPosition(request.view().position());
+    if (!index.dead().holdsAll()) {
+      // Any newer set may then make a witness doubt them all.
+      return new JudgeCalls.Gone(new IdSet());
+    }
+    long after = Math.max(request.horizon(), index.marks().judged().through());
+    IdSet gone = replica.reclaimed().among(request.ids());
+    gone.removeAll(index.dead().mayHaveAHorizonAfter(after, gone));
+    replica.reclaimed().unfolded().stream()
+        .filter(set -> set.horizon() > after)
+        .forEach(set -> gone.removeAll(set.membersAmong(gone)));
+    return new JudgeCalls.Gone(gone);
   }
 
   private JudgeCalls.Touched touched(JudgeCalls.GetTouched request) {

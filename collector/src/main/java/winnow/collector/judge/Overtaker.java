@@ -84,6 +84,7 @@ final class Overtaker {
   private final class Stretch {
     private final LimitCalls.Allowance allowance;
     private final IndexClient searched = copies.forOneSweep().waitingTimes(Round.TIMEOUTS);
+    private final Viewpoint view;
     private final Agenda agenda;
     private final CertainRows rows;
     private IdSet found = new IdSet();
@@ -92,7 +93,7 @@ final class Overtaker {
     Stretch(JudgeCalls.Overtake request, LimitCalls.Allowance allowance) {
       this.allowance = allowance;
       Lens lens = new Lens(Lens.Side.PAST, request.through(), 0);
-      var view = new Viewpoint(replica.position(), replica.position(), false, 0, lens);
+      view = new Viewpoint(replica.position(), replica.position(), false, 0, lens);
       var source = new RowSource(replica, searched, index.limits(), view, request.after());
       agenda = Agenda.list(source, true, source.limits().probeRows(), 0, _ -> {});
       rows = new CertainRows(source);
@@ -175,7 +176,7 @@ final class Overtaker {
       LongSummaryStatistics commits = tids;
       found = new IdSet();
       tids = new LongSummaryStatistics();
-      leaveOutWhatOthersReferTo(ids);
+      leaveOutWhatOthersReferTo(ids, goneReferrers(ids, commits.getMax()));
       if (ids.isEmpty()) {
         return false;
       }
@@ -186,21 +187,32 @@ final class Overtaker {
       return true;
     }
 
-    /**
-     * An object goes only with all of its referrers. One that is reclaimed already may have gone
-     * for a later commit, which a witness would not accept.
-     */
-    private void leaveOutWhatOthersReferTo(IdSet ids) {
+    /** A referrer that went for a later commit would make the whole set wait for the judge. */
+    private IdSet goneReferrers(IdSet ids, long horizon) {
+      IdSet others = new IdSet();
+      ids.forEach(id -> Arrays.stream(rows.get(id).referrers().inline()).forEach(others::add));
+      IdSet gone = new IdSet();
+      searched
+          .askEach(
+              others.without(ids),
+              view,
+              (to, own) -> new JudgeCalls.FindGone(to, view, horizon, own))
+          .forEach(reply -> gone.addAll(reply.ids()));
+      return gone;
+    }
+
+    /** An object goes only with all of its referrers that are not gone. */
+    private void leaveOutWhatOthersReferTo(IdSet ids, IdSet gone) {
       for (LongList kept = new LongArrayList(ids.toArray()); !kept.isEmpty(); ) {
-        kept.removeIf(id -> !hasOutsider(id, ids));
+        kept.removeIf(id -> !hasOutsider(id, ids, gone));
         kept.forEach((long id) -> ids.remove(id));
         kept = kept.isEmpty() ? kept : new LongArrayList(ids.toArray());
       }
     }
 
-    private boolean hasOutsider(long id, IdSet members) {
+    private boolean hasOutsider(long id, IdSet members, IdSet gone) {
       return Arrays.stream(rows.get(id).referrers().inline())
-          .anyMatch(above -> !members.contains(above));
+          .anyMatch(above -> !members.contains(above) && !gone.contains(above));
     }
   }
 }

@@ -312,9 +312,9 @@ final class JudgeMutants {
                       "overtakers(gone, request.horizon(), index)",
                       "new IdSet()"),
                   swap(
-                      "collector/judge/Overtaker",
-                      "above -> !members.contains(above)",
-                      "above -> !members.contains(above) && !(above != 0 && rows.has(above) && rows.get(above).reclaimed())")),
+                      OVERTAKER,
+                      "goneReferrers(ids, commits.getMax())",
+                      "goneReferrers(ids, Long.MAX_VALUE)")),
               "judge.OvertakenRowsStoriesTest",
               "aPictureStaysInTheIndexUntilTheJudgeHasComeToTheLastPageThatShowedIt",
               "WRONG_VERDICT"),

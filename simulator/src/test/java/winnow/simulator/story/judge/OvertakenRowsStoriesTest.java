@@ -6,7 +6,6 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.model.message.Order;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
@@ -77,9 +76,6 @@ class OvertakenRowsStoriesTest extends SweepLimitStories {
 
   /** The page went for an earlier commit, and its row still points back to the folder. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/folder-that-lost-a-page-did-not-overtake.md",
-      withExceptions = AssertionError.class)
   void aFolderThatHasLostAPageOvertakesTheJudgeToo() {
     long archive = folders(1, LARGE)[0];
     long[] folder = story.treeWithParentPointers(4, 3);
