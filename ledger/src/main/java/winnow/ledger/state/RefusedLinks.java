@@ -18,7 +18,8 @@ import winnow.model.log.LedgerRecord;
  * later refusal gives those orphans no more time, or a job that is tried again and again would
  * never let one go.
  *
- * @param groups oldest first. An id is in one at most
+ * @param groups oldest first. An id is only in the newest that named it. A group that has lost all
+ *     its ids to smaller refusals stays, since all groups wait for the room that any of them needs
  */
 public record RefusedLinks(List<Group> groups) {
   public static final RefusedLinks NONE = new RefusedLinks(List.of());
@@ -81,8 +82,12 @@ public record RefusedLinks(List<Group> groups) {
     return last.atMs() > sinceMs
         && (last.keepsAll() || refusal.ids().without(last.ids()).isEmpty())
         && (last.unseenAtMs() != NEVER || !refusal.unseen())
-        && (last.neededBytes() == 0
-            || (refusal.bytes() > 0 && refusal.bytes() <= last.neededBytes()));
+        && covers(last.neededBytes(), refusal.bytes());
+  }
+
+  /** Whether room for the first is room for the other. An unknown size may be the largest. */
+  private static boolean covers(long neededBytes, long otherBytes) {
+    return neededBytes == 0 || (otherBytes > 0 && otherBytes <= neededBytes);
   }
 
   /** For the status. */
@@ -95,11 +100,17 @@ public record RefusedLinks(List<Group> groups) {
           "a full disk has refused an upload or a part, whose transaction may link any orphan, so windows end up to %d minutes late"
               .formatted(2 * WAITS_MS / 60_000));
     }
+    // A call of keep has no size, and is taken whatever the disks hold.
+    String cause =
+        groups.stream().anyMatch(group -> group.neededBytes() == 0)
+            ? "clients have asked to keep, or a full disk has refused links to,"
+            : "a full disk has refused links to";
     return Optional.of(
         groups.stream().anyMatch(Group::keepsAll)
-            ? "all orphans are kept for now, since a full disk has refused links to too many"
-            : "a full disk has refused links to %d objects, which are kept for one window after there is room, or after %d minutes"
+            ? "all orphans are kept for now, since %s too many".formatted(cause)
+            : "%s %d objects, which are kept for one window after there is room, or after %d minutes"
                 .formatted(
+                    cause,
                     groups.stream().mapToLong(group -> group.ids().size()).sum(),
                     WAITS_MS / 60_000));
   }
@@ -117,10 +128,12 @@ public record RefusedLinks(List<Group> groups) {
       if (group.atMs() / spanMs == clockMs / spanMs) {
         newest.addAll(others);
         keepsAll |= group.keepsAll();
-        needed =
-            needed == 0 || group.neededBytes() == 0 ? 0 : Math.max(needed, group.neededBytes());
+        needed = covers(needed, group.neededBytes()) ? needed : group.neededBytes();
         unseenAtMs = Math.min(unseenAtMs, group.unseenAtMs());
-      } else if (group.keepsAll() || group.unseenAtMs() != NEVER || !others.isEmpty()) {
+      } else if (group.keepsAll()
+          || group.unseenAtMs() != NEVER
+          || !others.isEmpty()
+          || !covers(refusal.bytes(), group.neededBytes())) {
         next.add(
             new Group(
                 group.atMs(), others, group.keepsAll(), group.unseenAtMs(), group.neededBytes()));

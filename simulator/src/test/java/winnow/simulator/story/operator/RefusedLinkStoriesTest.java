@@ -108,6 +108,31 @@ class RefusedLinkStoriesTest extends RescueStories {
     assertThat(story.present(wanted)).as("one window after there is room").isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSmallerRefusalOfItsTargetDoesNotEndTheWaitForRoom(boolean afterAKeep) {
+    leaveFree(600_000);
+    if (afterAKeep) {
+      keep(wanted);
+    } else {
+      refuse(story.transaction(600_000, draft -> draft.link(ROOT, wanted)));
+    }
+    story.world.runFor(12_000);
+    refuse(story.transaction(20_000, draft -> draft.write(wanted)));
+    story.fleet.nodes(Role.STORE).forEach(store -> store.machine().disk().relent());
+    leaveFree(1_400_000);
+
+    assertOnlyTheWantedStays();
+  }
+
+  @Test
+  void aKeepIsNotPutDownToAFullDisk() {
+    keep(wanted);
+
+    assertThat(story.status().blockers())
+        .anyMatch(it -> it.startsWith("clients have asked to keep"));
+  }
+
   @Test
   void aKeepDoesNotSayHowMuchRoomItWaitsFor() {
     leaveFree(1_400_000);
@@ -136,7 +161,24 @@ class RefusedLinkStoriesTest extends RescueStories {
   void aRewriteOfALiveObjectAddsNothingToALongListWhileTheIndexIsDown() {
     refuseAWriteWhileTheIndexIsDown(folder[3], this::keepMany);
 
-    assertThat(story.status().blockers()).anyMatch(it -> it.contains("links to 20000 objects"));
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains(" 20000 objects"));
+  }
+
+  @Test
+  void onAShortListItAddsOnlyItselfAndNoOrphanWaits() {
+    refuseAWriteWhileTheIndexIsDown(folder[3]);
+    assertThat(story.status().blockers()).anyMatch(it -> it.contains("links to 1 objects"));
+
+    story.world.runFor(120_000);
+    assertThat(story.present(wanted, unwanted)).isEmpty();
+  }
+
+  @Test
+  void aRewriteOfALiveObjectKeepsNothingWhileTheIndexIsUp() {
+    leaveFree(600_000);
+    refuse(story.transaction(20_000, draft -> draft.write(folder[3])));
+
+    assertThat(story.status().blockers()).noneMatch(it -> it.contains("has refused links"));
   }
 
   @Test
