@@ -14,7 +14,19 @@ import winnow.model.message.Waits;
  * @param <S> the partition's share of a record
  */
 public interface PartitionState<S> {
+  /** What one step applies of a share. */
+  record Piece<S>(S share, boolean isLast) {}
+
   void apply(long tid, S share);
+
+  /**
+   * The next piece of the share at this TID, for a share that may expand too far for one step. All
+   * but the last are {@link #apply applied} at the position before it. The copy may be asked, saved
+   * and opened again between any two, so its rows must tell how far it has got.
+   */
+  default Piece<S> nextPiece(long tid, S share) {
+    return new Piece<>(share, true);
+  }
 
   /** What the share will take if it is applied next. The replica waits until there is room. */
   default Expansion expansionOf(S share) {

@@ -107,6 +107,21 @@ final class Notebook implements PartitionState<Notebook.Share> {
   }
 
   @Override
+  public Piece<Share> nextPiece(long tid, Share share) {
+    if (share.writes().stream().noneMatch(Notebook::isHeavy)) {
+      return new Piece<>(share, true);
+    }
+    List<Write> left =
+        share.writes().stream().filter(it -> rows.get(Keys.of('o', it.id())) == null).toList();
+    return new Piece<>(new Share(left.subList(0, 1)), left.size() == 1);
+  }
+
+  /** A write with references stands for one that expands far. */
+  private static boolean isHeavy(Write write) {
+    return write.refs().length > 0;
+  }
+
+  @Override
   public void apply(long tid, Share share) {
     for (Write write : share.writes()) {
       rows.put(Keys.of('o', write.id()), write.body());

@@ -34,6 +34,37 @@ class UnsavedTest {
         .hasSize(1);
   }
 
+  @Test
+  void aShareInPiecesWaitsForSavesAndGoesOnAfterACrash() {
+    Scene scene = new Scene(1, 3, 1, 0);
+    Machine store = scene.world.machine("store-0");
+    store.crash();
+    store.setHeapBytes(16 << 20);
+    scene.start("store-0");
+    scene.assertAllCopiesRight();
+    store.setSlowestOffload(100_000);
+    List<Write> writes =
+        LongStream.range(Ids.FIRST, Ids.FIRST + 8)
+            .mapToObj(id -> Write.creating(id, new long[] {Ids.ROOT}, new byte[1 << 20]))
+            .toList();
+    long tid = scene.ledger.append(new Commit(new RequestKey(0, 1, 0), writes));
+
+    scene.world.runUntil(() -> written(scene) >= 5);
+    assertThat(written(scene)).isLessThan(8);
+    assertThat(scene.replica("store-0", 0).position()).isLessThan(tid);
+    store.crash();
+    store.setSlowestOffload(10);
+    scene.start("store-0");
+    scene.world.runFor(30_000);
+
+    assertThat(written(scene)).isEqualTo(8);
+    assertThat(scene.replica("store-0", 0).position()).isGreaterThanOrEqualTo(tid);
+  }
+
+  private static long written(Scene scene) {
+    return Notebook.idsIn(scene.replica("store-0", 0).rows(), 'o').size();
+  }
+
   private static void commitLargeObject(Scene scene, int partition) {
     long id =
         LongStream.iterate(Ids.FIRST, Ids::nextBlock)

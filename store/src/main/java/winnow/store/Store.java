@@ -197,11 +197,19 @@ final class Store implements PartitionState<StoreKind.Writes>, Compactor.Owner {
   }
 
   @Override
+  public Piece<StoreKind.Writes> nextPiece(long tid, StoreKind.Writes share) {
+    return share.replayed().isEmpty()
+        ? new Piece<>(share, true)
+        : new ReplayedPieces(contents).next(tid, share);
+  }
+
+  @Override
   public Expansion expansionOf(StoreKind.Writes share) {
     long pages =
         HeaderPage.mostBytesRewrittenBy(
             share.replayed().isEmpty() ? share.writes() : Replayed.asWrites(share.replayed()));
-    Expansion sum = new Expansion(pages, pages);
+    Expansion sum =
+        new Expansion(pages, pages).plus(new ReplayedPieces(contents).expansionOf(share));
     for (Write write : share.writes()) {
       if (write.isEdit() && !contents.lacksListOf(write.id())) {
         Header newest = Objects.requireNonNull(contents.headers().get(write.id()));

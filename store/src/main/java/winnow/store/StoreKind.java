@@ -35,8 +35,9 @@ public final class StoreKind implements ReplicaKind<StoreKind.Writes> {
    *
    * @param isPlain whether the whole commit is known to drop no reference, so that no undo needs
    *     what it replaced once its window has ended
-   * @param aheadOf 0, or the TID of the commit in parts to which these belong. That is their
-   *     version, so no snapshot shows them until the copy has applied all its parts
+   * @param aheadOf 0, or the TID of the commit in parts, or of the replayed record, to which these
+   *     belong. That is their version, so no snapshot shows them until the copy has applied all its
+   *     parts
    * @param replayed in a standby, what takes the place of the writes
    */
   public record Writes(

@@ -187,9 +187,16 @@ final class Applier<S> implements BatchSplitter.Receiver<S> {
 
   @Override
   public void share(long tid, S share) {
-    if (outdated || resting) {
-      return;
+    while (!outdated && !resting) {
+      PartitionState.Piece<S> piece = state().nextPiece(tid, share);
+      apply(piece.isLast() ? tid : position, piece.share());
+      if (piece.isLast()) {
+        return;
+      }
     }
+  }
+
+  private void apply(long tid, S share) {
     if (!step().admits(recordBytes, state().expansionOf(share))) {
       resting = true;
       return;
