@@ -60,12 +60,12 @@ final class LinksUndo implements UndoPlanner {
   public Plan plan(int overtaken) {
     reads.refuseIfBodiesHoldIds();
     List<UndoCalls.Earlier> dropped = reads.droppedBy(undo.tid());
-    if (dropped.isEmpty()) {
+    List<Stored> parents = reads.parents(RescueReads.idsOf(dropped), 0);
+    if (parents.stream().noneMatch(it -> it.state() == StoreCalls.State.PRESENT)) {
       throw new Refusal(
           Refusal.Code.INVALID,
           "commit " + undo.tid() + " dropped no reference from an object that still exists");
     }
-    List<Stored> parents = reads.parents(RescueReads.idsOf(dropped), 0);
     IdSet gone = reads.reclaimedAmong(RescueReads.lacking(dropped, parents).ids());
     ReferenceSet later = droppedAgain(dropped, parents);
     IdSet takenAway = takenFromNewPlaces(dropped);
@@ -77,6 +77,7 @@ final class LinksUndo implements UndoPlanner {
     for (int i = 0; i < dropped.size(); i++) {
       Stored parent = parents.get(i);
       if (parent.state() != StoreCalls.State.PRESENT) {
+        gone.add(parent.id());
         continue;
       }
       long[] present = SortedIds.of(parent.refs());

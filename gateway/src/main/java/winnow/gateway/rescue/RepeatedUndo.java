@@ -12,8 +12,11 @@ import winnow.model.message.UndoCalls;
 
 /** Works out the answer to an undo that another attempt has made. */
 public record RepeatedUndo(RescueReads reads, Api.Undo undo) {
-  /** The objects that the commit dropped and that the undo left unlinked, or linked twice. */
-  private record Links(IdSet missing, IdSet inBoth) {}
+  /**
+   * The objects that the commit dropped and that the undo left unlinked, or linked twice, and those
+   * from which it dropped any.
+   */
+  private record Links(IdSet missing, IdSet inBoth, IdSet parents) {}
 
   /** In a fiber. By now, objects that the undo did restore may have been reclaimed too. */
   public Api.Undone madeAt(long made) {
@@ -25,9 +28,10 @@ public record RepeatedUndo(RescueReads reads, Api.Undo undo) {
       return new Api.Undone(made, written, none, none, none, true);
     }
     Optional<Links> known = linksAt(made, IdSet.of(written));
-    Links links = known.orElseGet(() -> new Links(new IdSet(), new IdSet()));
+    Links links = known.orElseGet(() -> new Links(new IdSet(), new IdSet(), new IdSet()));
     IdSet leftOut = IdSet.of(before).without(IdSet.of(written));
     leftOut.addAll(links.missing());
+    leftOut.addAll(links.parents().without(IdSet.of(written)));
     IdSet reclaimed = reads.reclaimedAmong(leftOut.toArray());
     return new Api.Undone(
         made,
@@ -56,7 +60,8 @@ public record RepeatedUndo(RescueReads reads, Api.Undo undo) {
               IdSet.of(lacking.ids()),
               new MovedObjects(reads, undo.tid())
                   .stillInANewPlace(
-                      reads.database().evidence().movesOf(undo.tid(), back.toArray()), made)));
+                      reads.database().evidence().movesOf(undo.tid(), back.toArray()), made),
+              IdSet.of(RescueReads.idsOf(dropped))));
     } catch (Refusal refusal) {
       if (refusal.code() == Refusal.Code.UNAVAILABLE || reads.mayPassWithMore(refusal)) {
         throw refusal;

@@ -104,7 +104,11 @@ public record RescueReads(Database database, long maxBytes) {
     return unchanged;
   }
 
-  /** What a commit dropped, for each parent that lost something and still exists. */
+  /**
+   * What a commit dropped, for each parent that lost something. The stores leave out parents that
+   * have been reclaimed, but the ledger, which answers once they have let the versions go, does
+   * not.
+   */
   List<UndoCalls.Earlier> droppedBy(long tid) {
     List<UndoCalls.Earlier> versions =
         database.evidence().replacedBy(tid, false, Map.of(), maxBytes);

@@ -9,7 +9,7 @@ public sealed interface UndoPlanner permits WholeUndo, LinksUndo {
   /**
    * One try at the undo.
    *
-   * @param gone the objects that it cannot link again, since they have been reclaimed
+   * @param gone the objects that it cannot link again, or link from, since they have been reclaimed
    * @param skipped those that it does not link, since a later commit dropped them again
    * @param inBoth those that it links where they were moved from, and that stay where they went
    * @param linked those to which it puts a reference back

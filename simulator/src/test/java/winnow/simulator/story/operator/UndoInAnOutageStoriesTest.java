@@ -2,14 +2,19 @@ package winnow.simulator.story.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import winnow.gateway.Refusal;
 import winnow.model.Role;
+import winnow.model.message.Api;
 import winnow.model.message.Order;
 import winnow.simulator.cluster.Node;
 import winnow.simulator.oracle.Life;
+import winnow.simulator.story.Story;
+import winnow.simulator.workload.Draft;
 
 /** While the collectors are down, bodies are erased in time, and orphans can still be got back. */
 class UndoInAnOutageStoriesTest extends RescueStories {
@@ -68,6 +73,40 @@ class UndoInAnOutageStoriesTest extends RescueStories {
 
     assertThat(story.present(folder[1])).isEmpty();
     refusal(() -> undo(tid, true), Refusal.Code.SNAPSHOT_TOO_OLD);
+  }
+
+  @Test
+  void anUndoWhoseOnlyParentHasBeenReclaimedIsRefused() {
+    long tid = dropAndLoseTheParent(story.child(Story.ROOT), draft -> {});
+
+    assertThat(refusal(() -> undo(tid, true), Refusal.Code.INVALID))
+        .hasMessageContaining("still exists");
+  }
+
+  @Test
+  void andOneOfTwoIsNamed() {
+    long lost = story.child(Story.ROOT);
+    story.link(Story.ROOT, folder[1]);
+    long tid = dropAndLoseTheParent(lost, draft -> draft.unlink(parent, folder[1]));
+
+    Supplier<Api.Undone> call = story.client.undo(ticket(), tid, true);
+    assertThat(story.ask(call).reclaimed()).contains(lost);
+    assertThat(story.ask(call).reclaimed()).as("a repeat").contains(lost);
+    assertThat(newest(parent).refs()).contains(folder[1]);
+  }
+
+  /** Afterwards only the ledger knows what the commit dropped, and the feed has passed it. */
+  private long dropAndLoseTheParent(long lost, Consumer<Draft> more) {
+    long child = story.child(lost);
+    story.order(new Order.SetGrace(WINDOW_MS));
+    long tid = story.commit(draft -> more.accept(draft.unlink(lost, child)));
+    story.unlink(Story.ROOT, lost);
+    stopCollectors();
+    story.world.runFor(800_000);
+    story.fleet.nodes(Role.COLLECTOR).forEach(Node::start);
+    story.world.runUntil(() -> story.oracle.graph().get(lost).isReclaimed());
+    stopCollectors();
+    return tid;
   }
 
   private long detachAndStopCollectors(long leftMs) {
