@@ -9,6 +9,7 @@ import java.util.function.Supplier;
 import winnow.model.IdSet;
 import winnow.model.Position;
 import winnow.model.log.Notice;
+import winnow.replica.pacing.DiskWork;
 import winnow.replica.pacing.Stagger;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
@@ -147,14 +148,12 @@ public interface Replica {
 
   /**
    * In a fiber: like {@link #pace}, but runs a slice that waits for the disk, and counts that wait.
-   *
-   * @param urgency from 0 to 1: how much of the disk's budget it gets even while commits are slow
    */
-  <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice);
+  <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice);
 
   /**
-   * In a fiber: runs work that rewrites much of the table, and ends with a compaction. A lane's
-   * copies take turns at it, which bounds the extra disk space.
+   * In a fiber: runs work that rewrites much of the table, and ends with a compaction. The copies
+   * on a node take turns at it, which bounds the extra disk space and the delay to commits.
    */
   void rewriteAlone(Runnable rewrite);
 

@@ -13,6 +13,7 @@ import winnow.model.Topology;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.partition.Lane;
 import winnow.replica.partition.NodeMemory;
+import winnow.replica.partition.RewriteTurns;
 import winnow.runtime.Host;
 import winnow.runtime.Loop;
 import winnow.runtime.Promise;
@@ -38,10 +39,12 @@ public final class Replicas {
     this.foundOnDisk = Lane.partitionsOn(host.disk());
     NodeMemory memory = new NodeMemory(host);
     IndexRoom room = new IndexRoom(host.disk());
+    RewriteTurns rewrites = new RewriteTurns();
     for (int i = 0; i < host.lanes(); i++) {
       Loop loop = host.newLoop(role.word() + "-" + i);
       Promise<Lane<?>> lane = new Promise<>();
-      loop.execute(() -> lane.complete(new Lane<>(host, loop, membership, kind, memory, room)));
+      loop.execute(
+          () -> lane.complete(new Lane<>(host, loop, membership, kind, memory, room, rewrites)));
       lanes.add(work -> loop.execute(() -> work.accept(lane.await())));
     }
   }

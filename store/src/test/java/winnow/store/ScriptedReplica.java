@@ -29,6 +29,7 @@ import winnow.replica.PartitionState;
 import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.Rows;
+import winnow.replica.pacing.DiskWork;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
 import winnow.runtime.Host;
@@ -245,7 +246,7 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
-  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
+  public <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice) {
     do {
       pace(overdueMs);
     } while (diskHeld);

@@ -24,6 +24,8 @@ import winnow.runtime.Promise;
  * what its deadline needs, and more once it is minutes late, but neither while the lane is behind
  * the log. A disk that is filling lifts every limit, and so does a second without commits or reads,
  * since there is then nobody to harm.
+ *
+ * <p>Slices that wait for the disk have shares of their own, by their class of {@link DiskWork}.
  */
 public final class Pacer {
   /** A slice is charged at least this, because its work may be on another thread. */
@@ -53,8 +55,18 @@ public final class Pacer {
   /** How many calls at once the disk gets for due work. Four would quadruple others' fsyncs. */
   private static final double MOST_DISK_QUEUES = 2;
 
-  /** The same for work that is not yet due. */
+  /** The same for routine work that is not yet due. */
   private static final double MOST_EARLY_DISK_QUEUES = 0.6;
+
+  private static final double BRIEF_DISK_QUEUES = 1;
+
+  /**
+   * Awaited work goes close to what commits can bear, and learns of its effect a second later. So
+   * its share moves half as fast as the others, or it would overshoot.
+   */
+  private static final double AWAITED_STEP_QUEUES = 0.02;
+
+  private static final double AWAITED_FALL = 0.9;
 
   private final int lanes;
   private final DoubleSupplier machineLoad;
@@ -64,6 +76,7 @@ public final class Pacer {
   private final CommitHarm harm = new CommitHarm();
   private double spareLoop = 1;
   private double spareDiskQueues = MOST_DISK_QUEUES;
+  private double bearableDiskQueues = MOST_DISK_QUEUES;
   private long workedNanos;
   private long clockMs;
   private long quietTicks;
@@ -104,7 +117,15 @@ public final class Pacer {
     clockMs = tick.clockMs();
     this.behind = behind;
     quietTicks++;
-    boolean harmed = harm.isShownBy(micros, Math.min(1, worked)) || behind;
+    CommitHarm.Level level = harm.shownBy(micros, Math.min(1, worked));
+    boolean harmed = level != CommitHarm.Level.NONE || behind;
+    bearableDiskQueues =
+        Math.clamp(
+            level == CommitHarm.Level.GRAVE || behind
+                ? bearableDiskQueues * AWAITED_FALL
+                : bearableDiskQueues + AWAITED_STEP_QUEUES,
+            LEAST_SHARE,
+            MOST_DISK_QUEUES);
     spareDiskQueues = adjusted(spareDiskQueues, MOST_DISK_QUEUES, harmed);
     spareLoop = adjusted(spareLoop, 1, harmed || machineLoad.getAsDouble() > MOST_MACHINE_LOAD);
   }
@@ -143,9 +164,9 @@ public final class Pacer {
    * In a fiber: runs a slice that waits for the disk. The lanes have one disk between them, so they
    * divide the share.
    */
-  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
+  public <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs, urgency), 0, ended);
+    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs, work), 0, ended);
     try {
       return slice.get();
     } finally {
@@ -153,7 +174,8 @@ public final class Pacer {
     }
   }
 
-  private boolean isIdle() {
+  /** Whether there have been no commits or reads lately, which background work could delay. */
+  public boolean isIdle() {
     return quietTicks > IDLE_AFTER_TICKS;
   }
 
@@ -172,10 +194,15 @@ public final class Pacer {
   }
 
   /** A slow disk's lag settles where lateness gives it the time that it needs. */
-  private double diskShare(long overdueMs, double urgency) {
+  private double diskShare(long overdueMs, DiskWork work) {
     double spare =
         overdueMs < 0 ? Math.min(MOST_EARLY_DISK_QUEUES, spareDiskQueues) : spareDiskQueues;
-    double queues = Math.max(spare, urgency * MOST_DISK_QUEUES);
+    double queues =
+        switch (work) {
+          case ROUTINE -> spare;
+          case AWAITED -> Math.max(spare, bearableDiskQueues);
+          case BRIEF -> Math.max(spare, BRIEF_DISK_QUEUES);
+        };
     double hurry = (overdueMs - DISK_HURRIES_AT_MS) / (DISK_FLAT_OUT_AT_MS - DISK_HURRIES_AT_MS);
     return share(queues / lanes, Math.max(hurry, overdueMs / FLAT_OUT_AT_MS));
   }

@@ -11,7 +11,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import winnow.model.Member;
 import winnow.model.Position;
 import winnow.model.Role;
@@ -63,6 +62,7 @@ public final class Lane<S> {
   private final NodeMemory memory;
   private final DiskReads diskReads = new DiskReads();
   private final IndexRoom indexRoom;
+  private final RewriteTurns rewriteTurns;
   private final RecoveryProgress recovery = new RecoveryProgress(this);
   private final Follower<S> current;
   private final Follower<S> catchingUp;
@@ -72,7 +72,6 @@ public final class Lane<S> {
   private final Set<LocalReplica<S>> overfull = new LinkedHashSet<>();
 
   private boolean copying;
-  private @Nullable LocalReplica<S> rewriting;
 
   /** Call it on the loop, as all other methods. */
   public Lane(
@@ -81,7 +80,9 @@ public final class Lane<S> {
       Membership membership,
       ReplicaKind<S> kind,
       NodeMemory memory,
-      IndexRoom indexRoom) {
+      IndexRoom indexRoom,
+      RewriteTurns rewriteTurns) {
+    this.rewriteTurns = rewriteTurns;
     this.indexRoom = indexRoom;
     this.memory = memory;
     this.host = host;
@@ -194,15 +195,12 @@ public final class Lane<S> {
 
   /** In a fiber of the copy. If the copy is stopped meanwhile, its turn is over. */
   void rewriteAlone(LocalReplica<S> replica, Runnable rewrite) {
-    while (rewriting != null && !rewriting.isStopped()) {
-      replica.loop().sleep(TURN_POLL_MS);
-    }
-    rewriting = replica;
-    try {
-      rewrite.run();
-    } finally {
-      rewriting = null;
-    }
+    rewriteTurns.run(this, replica, rewrite);
+  }
+
+  /** The fibers of a stopped copy never go on, so they cannot give back what they hold. */
+  void forget(LocalReplica<S> replica) {
+    rewriteTurns.end(this, replica);
   }
 
   long unsavedLimit() {

@@ -20,6 +20,7 @@ import winnow.replica.Reclaimed;
 import winnow.replica.Replica;
 import winnow.replica.ReplicaTuning;
 import winnow.replica.Rows;
+import winnow.replica.pacing.DiskWork;
 import winnow.replica.pacing.IndexRoom;
 import winnow.replica.pacing.RowRoom;
 import winnow.replica.pacing.Stagger;
@@ -165,6 +166,7 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   public void stop(Stop reason) {
     scope.close();
     lane.memory().forget(scope);
+    lane.forget(this);
     stopped.complete(reason);
     readingAhead.complete(true);
   }
@@ -565,8 +567,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   }
 
   @Override
-  public <T> T paceDisk(long overdueMs, double urgency, Supplier<T> slice) {
-    return lane.pacer().paceDisk(overdueMs, urgency, slice);
+  public <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice) {
+    return lane.pacer().paceDisk(overdueMs, work, slice);
   }
 
   @Override

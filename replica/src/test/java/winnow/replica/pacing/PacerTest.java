@@ -234,16 +234,56 @@ class PacerTest {
   }
 
   @Test
-  void earlyWorkThatHasFallenBehindItsPlanTakesTheDiskDespiteSlowCommits() {
-    tick(20, SLOW_MICROS, false);
-    assertThat(diskShare(-60_000, 0.8)).isBetween(0.75, 0.85);
+  void onlyBriefWorkKeepsTheDiskWhileCommitsAreTwiceAsSlow() {
+    tick(40, SLOW_MICROS, false);
+
+    assertThat(diskShare(-60_000, DiskWork.AWAITED)).isLessThan(0.1);
+    assertThat(diskShare(0, DiskWork.AWAITED)).isLessThan(0.1);
+    assertThat(diskShare(0, DiskWork.BRIEF)).isBetween(0.45, 0.55);
+  }
+
+  @Test
+  void awaitedWorkBearsARiseByHalfWhichRoutineWorkDoesNot() {
+    tick(600, 6_000, false);
+    tickAtWork(30, 9_000);
+
+    assertThat(diskShare(-60_000, DiskWork.AWAITED)).isBetween(0.95, 1.0);
+    assertThat(diskShare(-60_000, DiskWork.ROUTINE)).isLessThan(0.1);
+  }
+
+  @Test
+  void awaitedWorkYieldsBeforeCommitsTakeTwiceAsLongAndThenComesBack() {
+    tick(600, 6_000, false);
+    tickAtWork(60, 11_500);
+    assertThat(diskShare(-60_000, DiskWork.AWAITED)).isLessThan(0.1);
+
+    tickAtWork(120, 6_000);
+    assertThat(diskShare(-60_000, DiskWork.AWAITED)).isBetween(0.95, 1.0);
+  }
+
+  @Test
+  void awaitedWorkThatIsTwoMinutesLateTakesTheDiskDespiteSlowCommits() {
+    tick(40, SLOW_MICROS, false);
+
+    assertThat(diskShare(120_000, DiskWork.AWAITED)).isBetween(0.95, 1.0);
+  }
+
+  @Test
+  void tenSecondsOfVerySlowCommitsDoNotMakeTwiceTheUsualLookHealthy() {
+    tick(600, 6_000, false);
+    tickAtWork(10, 6_000);
+    tickAtWork(100, 150_000);
+
+    tickAtWork(100, 13_000);
+
+    assertThat(diskShare(0, DiskWork.AWAITED)).isLessThan(0.1);
   }
 
   private double diskShare(long overdueMs) {
-    return diskShare(overdueMs, 0);
+    return diskShare(overdueMs, DiskWork.ROUTINE);
   }
 
-  private double diskShare(long overdueMs, double urgency) {
+  private double diskShare(long overdueMs, DiskWork work) {
     long[] busyMs = {0};
     for (int fiber = 0; fiber < 10; fiber++) {
       loop.repeat(
@@ -251,7 +291,7 @@ class PacerTest {
           () ->
               pacer.paceDisk(
                   overdueMs,
-                  urgency,
+                  work,
                   () -> {
                     loop.sleep(20);
                     return busyMs[0] += 20;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import winnow.replica.Replica;
+import winnow.replica.pacing.DiskWork;
 import winnow.store.Backlog;
 import winnow.store.Contents;
 import winnow.store.StoreTuning;
@@ -130,7 +131,11 @@ public final class Cleaner {
       return false;
     }
     List<Long> regions = plan.toFree(tuning.regionsAVisit());
-    if (plan.freed(regions.isEmpty() ? 0 : visit(plan, plan.dueMs()).free(regions, plan))) {
+    int visited =
+        regions.isEmpty()
+            ? 0
+            : visit(plan.dueMs(), plan.freeing(regions.getFirst())).free(regions, plan);
+    if (plan.freed(visited)) {
       planner.freed(plan);
       plan.showRegionsTo(specks);
     }
@@ -194,7 +199,7 @@ public final class Cleaner {
       return false;
     }
     List<Long> regions = plan.toPrepare(tuning.regionsAVisit(), nowMs);
-    int visited = visit(plan, plan.readyMs()).prepare(regions, planner::doomed);
+    int visited = visit(plan.dueMs(), plan.preparing(nowMs)).prepare(regions, planner::doomed);
     plan.prepared(regions.subList(0, visited));
     return true;
   }
@@ -211,12 +216,11 @@ public final class Cleaner {
   }
 
   private RegionRewrite visit(long dueMs) {
-    return new RegionRewrite(replica, contents, dueMs, () -> planner.urgencyOfOthers(clockMs()));
+    return new RegionRewrite(replica, contents, dueMs, () -> planner.workOfOthers(clockMs()));
   }
 
-  private RegionRewrite visit(Plan plan, long dueMs) {
-    double urgency = plan.urgency(clockMs());
-    return new RegionRewrite(replica, contents, dueMs, () -> urgency);
+  private RegionRewrite visit(long dueMs, DiskWork work) {
+    return new RegionRewrite(replica, contents, dueMs, () -> work);
   }
 
   private long clockMs() {

@@ -8,6 +8,7 @@ import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.replica.RowsAhead;
+import winnow.replica.pacing.DiskWork;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.AscendingLookups;
 import winnow.runtime.Gauge;
@@ -32,8 +33,6 @@ public final class FreeingPlanner {
    * deaths gave way for that, they would pile up and take back a part of the set's space.
    */
   private static final long PURGING_MS = 120_000;
-
-  private static final double URGENCY_WHILE_PURGING = 0.25;
 
   private final Replica replica;
   private final Contents contents;
@@ -115,12 +114,13 @@ public final class FreeingPlanner {
     return lastFreedDueMs != 0 && lastFreedDueMs <= clockMs;
   }
 
-  /** What the cleaner's visits take on if they are not for a plan. */
-  double urgencyOfOthers(long clockMs) {
+  /** The class of the cleaner's visits that are not for a plan. */
+  DiskWork workOfOthers(long clockMs) {
+    if (plans.stream().anyMatch(plan -> plan.needsTheWayClear(clockMs))) {
+      return DiskWork.BRIEF;
+    }
     boolean isPurging = lastFreedDueMs != 0 && clockMs - lastFreedDueMs < PURGING_MS;
-    return plans.stream()
-        .mapToDouble(it -> it.urgencyOfOthers(clockMs))
-        .reduce(isPurging ? URGENCY_WHILE_PURGING : 0, Math::max);
+    return isPurging ? DiskWork.AWAITED : DiskWork.ROUTINE;
   }
 
   /** What any plan has found in a region. */

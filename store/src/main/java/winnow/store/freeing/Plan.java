@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.log.SweepRecord;
+import winnow.replica.pacing.DiskWork;
 import winnow.store.segments.Ranges;
 import winnow.store.segments.Region;
 import winnow.store.segments.RegionMap;
@@ -19,9 +20,8 @@ import winnow.store.segments.RegionMap;
  * plans the open sets again, and the {@link Purge} frees whatever no plan has freed.
  */
 final class Plan {
-
-  /** What is left to do once the set has gone is mostly brief, and its space is awaited. */
-  private static final double URGENCY_WHEN_EXECUTED = 0.5;
+  /** A plan is behind once it has lost one part in so many of the time that it keeps in hand. */
+  private static final int BEHIND_PARTS = 8;
 
   /** Finding the addresses may take one part in so many of the time until the set is due. */
   private static final int FINDING_PARTS = 5;
@@ -208,16 +208,21 @@ final class Plan {
     return clockMs - fromMs - (readyMs() - fromMs) * regionsPrepared / condemned.regions().size();
   }
 
-  /** It is 1 once the plan has lost half of the time that its timetable keeps in hand. */
-  double urgency(long clockMs) {
-    return isExecuted()
-        ? URGENCY_WHEN_EXECUTED
-        : Math.clamp(2.0 * lateMs(clockMs) / Math.max(1, dueMs - readyMs()), 0, 1);
+  /** Only a plan that has fallen behind its timetable may slow commits at all. */
+  DiskWork preparing(long clockMs) {
+    return lateMs(clockMs) * BEHIND_PARTS >= Math.max(1, dueMs - readyMs())
+        ? DiskWork.AWAITED
+        : DiskWork.ROUTINE;
   }
 
-  /** What the cleaner's other visits take on, since the plan would wait behind them. */
-  double urgencyOfOthers(long clockMs) {
-    return isExecuted() || Math.abs(dueMs - clockMs) < CLEARING_MS ? URGENCY_WHEN_EXECUTED : 0;
+  /** A prepared region only loses its area. In any other, the survivors have still to move. */
+  DiskWork freeing(long region) {
+    return region < nextRegion ? DiskWork.BRIEF : DiskWork.AWAITED;
+  }
+
+  /** Whether the cleaner's other visits would keep this plan from freeing its set. */
+  boolean needsTheWayClear(long clockMs) {
+    return isExecuted() || Math.abs(dueMs - clockMs) < CLEARING_MS;
   }
 
   /** The regions that the timetable has up to a moment from now. */
@@ -237,7 +242,10 @@ final class Plan {
     nextRegion = regions.getLast() + 1;
   }
 
-  /** Whole segments, of which the prepared come first, and then those that lose most. */
+  /**
+   * Whole segments, of which the prepared come first, and then those that lose most. One call gives
+   * only prepared regions, or only others.
+   */
   List<Long> toFree(int most) {
     if (!ordered) {
       Map<Long, Long> bytes =
@@ -252,7 +260,10 @@ final class Plan {
               .toList();
       ordered = true;
     }
-    return toFree.subList(0, Math.min(most, toFree.size()));
+    return toFree.stream()
+        .limit(most)
+        .takeWhile(region -> freeing(region) == freeing(toFree.getFirst()))
+        .toList();
   }
 
   void showRegionsTo(SmallGapFinder gaps) {

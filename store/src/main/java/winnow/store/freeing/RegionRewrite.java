@@ -10,12 +10,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import winnow.model.codec.Codec;
 import winnow.replica.Replica;
+import winnow.replica.pacing.DiskWork;
 import winnow.replica.pacing.Slice;
 import winnow.runtime.Keys;
 import winnow.store.Contents;
@@ -39,12 +40,14 @@ final class RegionRewrite {
 
   private static final int FREE_SPACE_SHARE = 256;
 
-  /** Moves share their fsyncs up to here. Others' fsyncs on the disk would wait behind more. */
-  private static final int BYTES_A_MOVE = 4 << 20;
+  /**
+   * Moves share their fsyncs up to here, so a full region moves by itself. The fsync of a commit
+   * waits behind what every lane on the disk is moving.
+   */
+  private static final int BYTES_A_MOVE = 512 << 10;
 
   private static final int REGIONS_A_MOVE = 16;
   private static final int FILES_A_DELETE = 48;
-  private static final double ON_TIME_URGENCY = 0.25;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
   private static final Codec<long[]> MARK = Codec.of(long[].class);
 
@@ -55,7 +58,7 @@ final class RegionRewrite {
   private final RegionMap space;
 
   private final long dueMs;
-  private final DoubleSupplier urgency;
+  private final Supplier<DiskWork> diskWork;
   private final Wipe wipe = new Wipe();
 
   /** By segment. An area that this visit gives up is in use until its end, so it is not added. */
@@ -67,11 +70,9 @@ final class RegionRewrite {
   private boolean changed;
   private long returnedBytes;
 
-  /**
-   * {@code dueMs} is on the log's clock, and {@code urgency} is that of {@link Replica#paceDisk}.
-   */
-  RegionRewrite(Replica replica, Contents contents, long dueMs, DoubleSupplier urgency) {
-    this.urgency = urgency;
+  /** {@code dueMs} is on the log's clock. */
+  RegionRewrite(Replica replica, Contents contents, long dueMs, Supplier<DiskWork> diskWork) {
+    this.diskWork = diskWork;
     this.replica = replica;
     this.contents = contents;
 
@@ -156,9 +157,7 @@ final class RegionRewrite {
    */
   int prepare(List<Long> regions, LongFunction<Ranges> doomed) {
     int worth =
-        urgency.getAsDouble() < ON_TIME_URGENCY
-            ? PageChoice.WORTH_AT_LEISURE
-            : PageChoice.USUAL_WORTH;
+        diskWork.get() == DiskWork.ROUTINE ? PageChoice.WORTH_AT_LEISURE : PageChoice.USUAL_WORTH;
     return change(
         regions,
         region ->
@@ -322,7 +321,7 @@ final class RegionRewrite {
   private void inTurn(Runnable work) {
     replica.paceDisk(
         overdueMs(),
-        urgency.getAsDouble(),
+        diskWork.get(),
         () -> {
           work.run();
           return true;
