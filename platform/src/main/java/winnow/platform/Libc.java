@@ -26,6 +26,7 @@ public final class Libc {
   private static final int FADV_DONTNEED = 4;
   private static final int KEEP_SIZE = 0x01;
   private static final int KEEP_SIZE_AND_PUNCH_HOLE = KEEP_SIZE | 0x02;
+  private static final int WAIT_WRITE_AND_WAIT = 0x07;
   public static final int EPERM = 1;
   public static final int ENOENT = 2;
   public static final int ENOSPC = 28;
@@ -50,6 +51,8 @@ public final class Libc {
   private static final Call OPEN = new Call("open", ADDRESS, JAVA_INT);
   private static final Call FALLOCATE =
       new Call("fallocate", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG);
+  private static final Call SYNC_FILE_RANGE =
+      new Call("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final Call FADVISE =
       new Call("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final Call CLOSE = new Call("close", JAVA_INT);
@@ -161,6 +164,18 @@ public final class Libc {
 
   public static void punchHole(Path file, long offset, long length) throws IOException {
     fallocate(file, KEEP_SIZE_AND_PUNCH_HOLE, offset, length);
+  }
+
+  /** Sends a range's changed pages to the device, and waits. That does not make them durable. */
+  public static void writeOut(Path file, long offset, long length) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = OPEN.make(arena, arena.allocateFrom(file.toString()), O_WRONLY);
+      try {
+        SYNC_FILE_RANGE.make(arena, descriptor, offset, length, WAIT_WRITE_AND_WAIT);
+      } finally {
+        close(descriptor);
+      }
+    }
   }
 
   /** Gives a file with no holes so much space in all, without writing it. Its length stays. */

@@ -13,6 +13,14 @@ public interface DataFile extends AutoCloseable {
 
   void write(long offset, ByteBuffer bytes);
 
+  /**
+   * Like {@link #write}, but gives the disk one small piece at a time, so that another file's fsync
+   * never queues behind all of it. Nothing is durable before {@link #sync}.
+   */
+  default void writeGently(long offset, ByteBuffer bytes) {
+    write(offset, bytes);
+  }
+
   /** Holes, and whatever lies past the end, read as zeros. */
   byte[] read(long offset, int length);
 

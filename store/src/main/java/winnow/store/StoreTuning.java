@@ -5,7 +5,7 @@ public record StoreTuning(
     Planning planning, Purging purging, Cleaning cleaning, Reading reading, Checking checking) {
   public static final StoreTuning STANDARD =
       new StoreTuning(
-          new Planning(1_024, 4_096, 256, 85, 10_000),
+          new Planning(1_024, 4_096, 256, 70, 10_000),
           new Purging(32_768, 1_024, 512, 256, 32, 5),
           new Cleaning(250, 2_000, 65_536, 4_096, 2_048, 32 << 20, 1_000, 8, 256, 32),
           new Reading(256 << 10, 256, 256 << 10, 4_096, 2 << 20),

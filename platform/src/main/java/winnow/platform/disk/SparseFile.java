@@ -18,6 +18,9 @@ final class SparseFile implements DataFile {
   /** The JDK copies each transfer through a native buffer that its thread then keeps. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
+  /** A disk that writes 400 MB/s takes a third of a millisecond for this. */
+  private static final int GENTLE_BYTES = 128 << 10;
+
   /** Without it, the slower of two threads that extend one file could shorten it. */
   private static final Object EXTENDING = new Object();
 
@@ -58,6 +61,25 @@ final class SparseFile implements DataFile {
       ByteBuffer piece = bytes.slice(at, Math.min(bytes.remaining(), TRANSFER_BYTES));
       bytes.position(at + (int) attempt("write", () -> channel.write(piece, origin + at)));
     }
+  }
+
+  /** The last piece is left to the fsync. */
+  @Override
+  public void writeGently(long offset, ByteBuffer bytes) {
+    long origin = offset - bytes.position();
+    while (bytes.remaining() > GENTLE_BYTES) {
+      extendTo(origin + bytes.limit());
+      int at = bytes.position();
+      write(origin + at, bytes.slice(at, GENTLE_BYTES));
+      attempt(
+          "write",
+          () -> {
+            Libc.writeOut(path, origin + at, GENTLE_BYTES);
+            return 0;
+          });
+      bytes.position(at + GENTLE_BYTES);
+    }
+    write(origin + bytes.position(), bytes);
   }
 
   @Override

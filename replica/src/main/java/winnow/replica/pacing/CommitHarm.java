@@ -59,7 +59,8 @@ final class CommitHarm {
             : atWork && hasRisen(TOLERATED_RISE) ? Level.SLIGHT : Level.NONE;
     if (atWork && lateMicros > usualMicros) {
       // Without the bound, a few seconds of very slow commits would come to pass for usual.
-      usualMicros += (Math.min((double) micros, CRISIS_RISE * usualMicros) - usualMicros) / AT_WORK_TICKS;
+      usualMicros +=
+          (Math.min((double) micros, CRISIS_RISE * usualMicros) - usualMicros) / AT_WORK_TICKS;
     } else {
       usualMicros += (micros - usualMicros) / AT_REST_TICKS;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import winnow.replica.Replica;
 import winnow.replica.pacing.DiskWork;
@@ -134,7 +135,7 @@ public final class Cleaner {
     int visited =
         regions.isEmpty()
             ? 0
-            : visit(plan.dueMs(), plan.freeing(regions.getFirst())).free(regions, plan);
+            : visit(plan.dueMs(), () -> plan.freeing(regions.getFirst())).free(regions, plan);
     if (plan.freed(visited)) {
       planner.freed(plan);
       plan.showRegionsTo(specks);
@@ -199,7 +200,8 @@ public final class Cleaner {
       return false;
     }
     List<Long> regions = plan.toPrepare(tuning.regionsAVisit(), nowMs);
-    int visited = visit(plan.dueMs(), plan.preparing(nowMs)).prepare(regions, planner::doomed);
+    int visited =
+        visit(plan.dueMs(), () -> plan.preparing(clockMs())).prepare(regions, planner::doomed);
     plan.prepared(regions.subList(0, visited));
     return true;
   }
@@ -216,11 +218,11 @@ public final class Cleaner {
   }
 
   private RegionRewrite visit(long dueMs) {
-    return new RegionRewrite(replica, contents, dueMs, () -> planner.workOfOthers(clockMs()));
+    return visit(dueMs, () -> planner.workOfOthers(clockMs()));
   }
 
-  private RegionRewrite visit(long dueMs, DiskWork work) {
-    return new RegionRewrite(replica, contents, dueMs, () -> work);
+  private RegionRewrite visit(long dueMs, Supplier<DiskWork> work) {
+    return new RegionRewrite(replica, contents, dueMs, work);
   }
 
   private long clockMs() {

@@ -208,8 +208,14 @@ final class Plan {
     return clockMs - fromMs - (readyMs() - fromMs) * regionsPrepared / condemned.regions().size();
   }
 
-  /** Only a plan that has fallen behind its timetable may slow commits at all. */
+  /**
+   * Only a plan that has fallen behind its timetable may slow commits at all. A visit that the
+   * Execute overtakes is in the way of the freeing.
+   */
   DiskWork preparing(long clockMs) {
+    if (isExecuted()) {
+      return DiskWork.BRIEF;
+    }
     return lateMs(clockMs) * BEHIND_PARTS >= Math.max(1, dueMs - readyMs())
         ? DiskWork.AWAITED
         : DiskWork.ROUTINE;

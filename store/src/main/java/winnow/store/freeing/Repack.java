@@ -148,7 +148,7 @@ final class Repack {
         unreadable.add(repack);
       }
     }
-    byFile.values().forEach(files::write);
+    byFile.values().forEach(files::writeGently);
     return unreadable;
   }
 

@@ -46,6 +46,10 @@ public final class SegmentFiles implements AutoCloseable {
     byte @Nullable [] read(DataFile file, long offset, int length);
   }
 
+  private interface Sink {
+    void write(DataFile file, long offset, ByteBuffer bytes);
+  }
+
   private final Disk disk;
   private final String folder;
   private final KnownLengths lengths;
@@ -152,8 +156,17 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   /** Writes and fsyncs. */
-  @SuppressWarnings("ReferenceEquality") // Only spans of the very same array can be joined.
   public void write(List<Span> spans) {
+    write(spans, DataFile::write);
+  }
+
+  /** The same for background work, by {@link DataFile#writeGently}. */
+  public void writeGently(List<Span> spans) {
+    write(spans, DataFile::writeGently);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Only spans of the very same array can be joined.
+  private void write(List<Span> spans, Sink sink) {
     for (int first = 0, next = 1; first < spans.size(); first = next++) {
       Span span = spans.get(first);
       while (next < spans.size()
@@ -166,7 +179,7 @@ public final class SegmentFiles implements AutoCloseable {
       int length = (int) (spans.get(next - 1).end() - span.position());
       long number = span.position() / SEGMENT_BYTES;
       DataFile file = file(number);
-      write(new Span(span.position(), span.bytes(), span.offset(), length));
+      write(new Span(span.position(), span.bytes(), span.offset(), length), sink);
       if (next == spans.size() || spans.get(next).position() / SEGMENT_BYTES != number) {
         file.sync();
       }
@@ -189,7 +202,7 @@ public final class SegmentFiles implements AutoCloseable {
   public void zero(Ranges positions) {
     for (int i = 0; i < positions.count(); i++) {
       int length = (int) (positions.end(i) - positions.start(i));
-      write(new Span(positions.start(i), new byte[length], 0, length));
+      write(new Span(positions.start(i), new byte[length], 0, length), DataFile::write);
     }
   }
 
@@ -208,7 +221,7 @@ public final class SegmentFiles implements AutoCloseable {
     overUnreadablePages(segment, size, 1, () -> file.truncate(size));
   }
 
-  private void write(Span span) {
+  private void write(Span span, Sink sink) {
     long number = span.position() / SEGMENT_BYTES;
     long offset = span.position() % SEGMENT_BYTES;
     DataFile file = file(number);
@@ -220,7 +233,8 @@ public final class SegmentFiles implements AutoCloseable {
         number,
         offset,
         span.length(),
-        () -> file.write(offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
+        () ->
+            sink.write(file, offset, ByteBuffer.wrap(span.bytes(), span.offset(), span.length())));
     lengths.reaches(number, offset + span.length());
   }
 
