@@ -285,20 +285,26 @@ class PacerTest {
 
   private double diskShare(long overdueMs, DiskWork work) {
     long[] busyMs = {0};
+    long endMs = loop.millis() + 10_000;
     for (int fiber = 0; fiber < 10; fiber++) {
-      loop.repeat(
-          0,
-          () ->
+      loop.spawn(
+          () -> {
+            while (loop.millis() < endMs) {
               pacer.paceDisk(
                   overdueMs,
                   work,
                   () -> {
                     loop.sleep(20);
                     return busyMs[0] += 20;
-                  }));
+                  });
+            }
+          });
     }
     world.runFor(10_000);
-    return busyMs[0] / 10_000.0;
+    double share = busyMs[0] / 10_000.0;
+    // Their last turns would otherwise stand in the queue of the next measurement.
+    world.runFor(5_000);
+    return share;
   }
 
   private double busyShare() {
