@@ -64,7 +64,7 @@ The machine was far more crowded by then, so whether that bound matters is not k
 Probably that is the work of applying the edits that were accepted: one copy tries an edit, and every copy loads its list to apply it. It was not profiled.
 
 **Tried and taken out.** A store that was behind the log refused trials that had to load a wide list. The waits were 13 and 40 s, and that refusal was not among the six commonest answers.
-What is left to try is for the ledger to admit edits by the width of their lists, or a drop that does not load the list.
+What is left to try is for the ledger to admit edits by the width of their lists, or a drop that does not load the list. [The second was built later](bugs/edits-of-cold-lists-stalled-commits.md).
 
 Nineteen of `EveryCallTest`'s floods of reads and questions were also run at once, by hand, with 2,850 callers on the same five cores as the nodes. No node of 256 MiB died in the two minutes that were watched.
 But a small read and commit took from 0.7 to 27 s. The gateway was the busiest process. Where they waited was not measured.

@@ -26,7 +26,7 @@ A read takes the present row, applies its entries, and undoes a part of the epoc
 | Fill every copy's epoch (`fc38d815`) | yes | With 128 partitions on three collectors, a long backlog would hold 256 MiB on each, by arithmetic. A copy now takes its share of 32 MiB, and the rest only when a reader asks |
 
 The limit of an epoch depends only on the commits and the last verdict. So every copy can reach the TID that another has listed.
-A commit that would fill an epoch alone ends it, and stays in its pages. So a large commit gets no entries while the judge is near.
+A commit that would fill an epoch alone ends it, and stays in its pages. So a large commit gets no entries while the judge is near. [An epoch has since taken many such commits](large-commits-in-an-epoch.md).
 
 ## Figures
 

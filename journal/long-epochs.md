@@ -13,6 +13,8 @@ On 64 machines, entries took 13 to 23% of its collector, and a backlog of 382 s 
 Such epochs may take half of a node's spare memory, even if caches hold all of it. So the two together can take three sixteenths of the heap, where they took two.
 Copies may get different amounts. A batch therefore still ends where an epoch of 2 MiB would, and any copy can answer for it.
 
+[Ordinary epochs have since grown too](large-commits-in-an-epoch.md).
+
 **What it costs.** A read of a hub's past undoes all its later changes in the epoch. So it grows with the backlog up to a bound that is sixteen times as high.
 In `HubBacklogCostTest`, 300 commits read 450,000 references at a backlog of 600, which did not fill the longer epoch, and 799,000 at 3,600. That test now compares two backlogs that both fill it.
 

@@ -4,7 +4,7 @@ Independent testers (models) and earlier readings of the code found these. No fi
 
 | what goes wrong | cause | what a fix needs | test |
 | --- | --- | --- | --- |
-| An edit that drops an id, or adds an existing object, costs more in a wider list | A store [indexes the list in memory](../edits.md#finding-an-id-in-a-wide-list), but must load it whole first, and keeps only a 24th of its heap for those | An index of each list on disk that also gives an id's place, which old versions and undo need. [Adding new objects is fixed](edits-loaded-whole-lists.md) | `droppingFromAWideListLoadsNoList` |
+| An edit that drops an id, or adds an existing object, costs more in a wider list | A store [indexes the list in memory](../edits.md#finding-an-id-in-a-wide-list), but must load it whole first, and keeps only a 24th of its heap for those | An index of each list on disk that also gives an id's place, which old versions and undo need. [Adding new objects is fixed](edits-loaded-whole-lists.md), and [other edits now share a scan](edits-of-cold-lists-stalled-commits.md) | `droppingFromAWideListLoadsNoList` |
 | Two damaged tables do not mend each other if the third copy is gone | A new copy takes rows only from peers | Reading the sound rows of its own old generation too | `TableDamageStoriesTest.twoTablesThatAreDamagedInDifferentRowsMendWithoutAThird` |
 
 The largest transaction in parts was on this list, since it was logged whole twice. [That is fixed](../large-transactions.md).
