@@ -280,6 +280,20 @@ class PlanTest {
   }
 
   @Test
+  void aSetThatHasLittleInARegionDoesNotPayForTheGapsOfOthers() {
+    int ids = 160_000;
+    stores.fill(ids, 80);
+    log.reclaim(LongStream.range(0, ids).filter(id -> id % 100 == 1));
+    stores.world.runFor(10_000);
+
+    log.execute(log.condemn(LongStream.range(0, ids).filter(id -> id % 150 == 0), 0));
+    stores.settle();
+
+    assertThat(stores.counter("store_maps_made_late")).as("regions of its plan").isPositive();
+    assertThat(stores.counter("store_rewritten_bytes")).isZero();
+  }
+
+  @Test
   void theTableShrinksWhenOneObjectInFortyDiesThoughOthersKeepDying() {
     int ids = 240_000;
     stores.fill(ids, 80);

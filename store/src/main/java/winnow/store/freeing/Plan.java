@@ -273,7 +273,7 @@ final class Plan {
   }
 
   void showRegionsTo(SmallGapFinder gaps) {
-    gaps.freed(condemned.regions(), condemned.regions().stream().mapToLong(condemned::bytes).sum());
+    gaps.freed(condemned);
   }
 
   /** Counts the first regions as freed, and says whether they were the last. */

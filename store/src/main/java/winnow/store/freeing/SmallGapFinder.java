@@ -3,7 +3,7 @@ package winnow.store.freeing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.stream.LongStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -53,12 +53,17 @@ final class SmallGapFinder {
     dueAtMs = replica.loop().millis() + PAUSE_MS;
   }
 
-  /** A set of so many bytes has been freed in these regions. */
-  void freed(Collection<Long> regions, long deadBytes) {
-    long least =
-        Math.max(LEAST_BYTES_OF_A_SET, deadBytes / Math.max(1, regions.size()) / SHARE_OF_A_SET);
+  /** A set's addresses have been freed. A region where it had little is not written for its sake. */
+  void freed(RangesByRegion set) {
+    long[] regions =
+        set.regions().stream()
+            .mapToLong(Long::longValue)
+            .filter(region -> set.bytes(region) >= LEAST_BYTES_OF_A_SET)
+            .toArray();
+    long mean = LongStream.of(regions).map(set::bytes).sum() / Math.max(1, regions.length);
+    long least = Math.max(LEAST_BYTES_OF_A_SET, mean / SHARE_OF_A_SET);
     leastWaitingBytes = ofSets.isEmpty() ? least : Math.min(leastWaitingBytes, least);
-    regions.forEach(ofSets::add);
+    ofSets.addAll(IdSet.of(regions));
   }
 
   long msUntilDue() {
