@@ -3,10 +3,10 @@ package winnow.store.freeing;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.stream.LongStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import winnow.model.IdSet;
 import winnow.replica.Replica;
 import winnow.store.Contents;
@@ -53,7 +53,9 @@ final class SmallGapFinder {
     dueAtMs = replica.loop().millis() + PAUSE_MS;
   }
 
-  /** A set's addresses have been freed. A region where it had little is not written for its sake. */
+  /**
+   * A set's addresses have been freed. A region where it had little is not written for its sake.
+   */
   void freed(RangesByRegion set) {
     long[] regions =
         set.regions().stream()

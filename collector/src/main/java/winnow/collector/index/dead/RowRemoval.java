@@ -1,5 +1,7 @@
 package winnow.collector.index.dead;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,14 +9,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.IndexAhead;
 import winnow.collector.index.IndexHeader;
 import winnow.collector.index.Row;
 import winnow.collector.index.RowTable;
 import winnow.collector.index.block.BlockStore;
-import winnow.gate.OpenSet;
 import winnow.model.IdSet;
 import winnow.model.message.Heartbeat;
 import winnow.replica.Replica;
@@ -134,16 +134,18 @@ public final class RowRemoval implements Compactor.Owner {
 
   /**
    * A set's releases change the same blocks as its removal, which then rewrites each only once. A
-   * large set enters the queues piece by piece, as it is folded.
+   * large set enters the queues piece by piece, as it is folded. No set waits for an older one,
+   * which may have overtaken the judge and stay for minutes.
    */
   private List<DeadRows.Batch> ofWhollyReleasedSets() {
-    long before =
-        LongStream.concat(
-                unreleased.batches().stream().limit(1).mapToLong(DeadRows.Batch::executedAt),
-                replica.reclaimed().unfolded().stream().mapToLong(OpenSet::executedAt))
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return released.batches().stream().filter(batch -> batch.executedAt() < before).toList();
+    LongSet unfinished = new LongOpenHashSet();
+    unreleased.batches().forEach(batch -> unfinished.add(batch.executedAt()));
+    long unknownFrom =
+        unreleased.holdsAll() ? Long.MAX_VALUE : unfinished.longStream().max().orElseThrow();
+    replica.reclaimed().unfolded().forEach(set -> unfinished.add(set.executedAt()));
+    return released.batches().stream()
+        .filter(it -> it.executedAt() < unknownFrom && !unfinished.contains(it.executedAt()))
+        .toList();
   }
 
   /** In a fiber: false if the disk has no room even once all is saved. */

@@ -6,6 +6,8 @@ import static winnow.simulator.story.Story.ROOT;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import winnow.model.log.JudgeRecord;
+import winnow.model.message.LedgerCalls;
 import winnow.model.message.Order;
 import winnow.simulator.story.Story;
 import winnow.world.RequestNames;
@@ -91,6 +93,36 @@ class OvertakenRowsStoriesTest extends SweepLimitStories {
 
     assertThat(judged()).as("the last judged commit").isLessThan(large);
     assertThat(story.present(folder)).as("those that wait for the judge").isEmpty();
+    story.world.wires().heal();
+    story.settle();
+  }
+
+  @Test
+  void theRowsOfAJudgedSetDoNotWaitForThem() {
+    long[] archives = folders(2, LARGE);
+    long page = story.child(ROOT);
+    story.world.runFor(LONG_ENOUGH_MS);
+    story.world.wires().delay(this::delayMs);
+    long first = story.unlink(ROOT, archives[0]);
+    story
+        .world
+        .wires()
+        .drop(
+            it ->
+                judged() >= first
+                    && it.request() instanceof LedgerCalls.Submit submit
+                    && submit.record() instanceof JudgeRecord);
+    story.world.runFor(2 * Story.GRACE_MS);
+    long second = story.unlink(ROOT, archives[1]);
+    story.unlink(ROOT, page);
+    story.world.runFor(3 * Story.GRACE_MS);
+    assertThat(story.present(page, archives[0])).containsExactly(archives[0]);
+
+    story.world.runUntil(() -> story.counted("index_dead_rows") > LARGE);
+    story.world.runFor(WALK_MS / 4);
+
+    assertThat(judged()).as("the last judged commit").isLessThan(second);
+    assertThat(story.counted("index_dead_rows")).as("dead rows").isEqualTo(1);
     story.world.wires().heal();
     story.settle();
   }
