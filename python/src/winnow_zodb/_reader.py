@@ -63,6 +63,11 @@ class Reader:
         view = self._current_view()
         return view is None or tid <= view.snapshot.tid
 
+    def shown_through(self) -> int:
+        """The TID of its view, or 0 if it has none yet."""
+        view = self._current_view()
+        return view.snapshot.tid if view else 0
+
     def load(self, id: int) -> Record | None:
         view = self._current_view()
         if view is None:

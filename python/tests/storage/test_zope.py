@@ -353,6 +353,64 @@ def test_a_restore_says_what_came_of_it_despite_an_editor(
     assert verdict in admin(home, "restore", "/site/press/page", script=MEDDLED % meanwhile)
 
 
+# So many tries meet an edit of the folder. It also says how often the deletion was looked for.
+CROWDED = """
+import sys
+from OFS.Folder import Folder
+from winnow_zodb.trash import _command, _deletions, _restoring
+
+add, tries = _restoring._add, []
+step_back, searches = _deletions._step_back, []
+
+def add_amid_a_commit(folder, *rest):
+    add(folder, *rest)
+    tries.append(1)
+    if len(tries) <= %d:
+        with folder._p_jar.db().transaction() as other:
+            site = other.root()["Application"].site
+            if "draft" in site.objectIds():
+                site._delObject("draft")
+            else:
+                site._setObject("draft", Folder("draft"))
+
+_restoring._add = add_amid_a_commit
+_deletions._step_back = lambda db, tid, *rest: searches.append(tid) or step_back(db, tid, *rest)
+code = _command.main()
+print("It was found", searches.count(min(searches)), "time(s)")
+sys.exit(code)
+"""
+
+
+def restore_beside_edits(home: Path, edits: int) -> str:
+    console(
+        home,
+        """
+        app._setObject("site", Folder("site"))
+        app.site._setObject("page", Folder("page"))
+        commit()
+        app.site._delObject("page")
+        commit()
+        """,
+    )
+    return admin(home, "restore", "/site/page", script=CROWDED % edits)
+
+
+def test_a_restore_outlasts_many_edits_and_searches_once(home: Path) -> None:
+    said = restore_beside_edits(home, 8)
+
+    assert "Restored /site/page" in said
+    assert "It was found 1 time(s)" in said
+
+
+def test_a_restore_that_editors_defeat_says_what_to_do(home: Path) -> None:
+    assert "run it again when nobody is saving" in restore_beside_edits(home, 1000)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="restore-lost-to-one-editor.md")
+def test_a_restore_succeeds_though_an_editor_saves_during_every_try(home: Path) -> None:
+    assert "Restored /site/page" in restore_beside_edits(home, 1000)
+
+
 def test_any_object_of_a_deleted_folder_leads_to_it(databases: Databases, home: Path) -> None:
     blob = console(
         home,

@@ -13,13 +13,16 @@ from typing import Any
 
 import transaction
 from ZConfig import ConfigurationError
-from ZODB.POSException import POSError
+from ZODB.POSException import ConflictError, POSError
 
 import winnow
 from winnow_zodb import WinnowStorage
 from winnow_zodb.trash import TrashError
 
 _NAME = "winnow-zodb"
+
+# An editor's save often conflicts in the catalog, so a try may have to fit between two saves.
+_TRIES = 30
 
 
 def main(arguments: Sequence[str] | None = None) -> int:
@@ -99,18 +102,26 @@ def _restore(app: Any, client: winnow.Client, options: argparse.Namespace) -> No
     from winnow_zodb.trash._tree import descendants, id_of_item
 
     path = "/" + options.path.strip("/")
-    for attempt in transaction.manager.attempts(5):
-        with attempt as current:
-            app = _in_new_request(app)
-            if options.oid is None:
-                item, missed = restore(app, client, _find(app, client, path, options.tid))
-            else:
-                item, missed = link(app, client, path, options.oid)
-            current.user = f"{_NAME} {getpass.getuser()}"
-            current.note(f"Restored {path}")
-            ids = [id_of_item(it) for it in descendants(item)]
-            items = "1 item" if len(ids) == 2 else f"{len(ids) - 1} items"
-            said = f"Restored {path_of(item)}, with {items} in it."
+    search = _Search(client, path, options.tid)
+    try:
+        for attempt in transaction.manager.attempts(_TRIES):
+            with attempt as current:
+                app = _in_new_request(app)
+                if options.oid is None:
+                    item, missed = restore(app, client, search.deletion(app))
+                else:
+                    item, missed = link(app, client, path, options.oid)
+                current.user = f"{_NAME} {getpass.getuser()}"
+                current.note(f"Restored {path}")
+                ids = [id_of_item(it) for it in descendants(item)]
+                items = "1 item" if len(ids) == 2 else f"{len(ids) - 1} items"
+                said = f"Restored {path_of(item)}, with {items} in it."
+    except ConflictError as error:
+        raise TrashError(
+            f"nothing was restored, since editors' saves conflicted with all {_TRIES} tries."
+            " Pause reclaiming, and run it again when nobody is saving."
+            f" The last conflict: {error}"
+        ) from error
     try:
         check(app, ids)
         print(_plain(said))
@@ -121,6 +132,27 @@ def _restore(app: Any, client: winnow.Client, options: argparse.Namespace) -> No
     finally:
         for thing in missed:
             print(_plain(f"Not restored: {thing}."))
+
+
+class _Search:
+    """Reads each commit once, so that a later try is as short for an old deletion as for a new."""
+
+    def __init__(self, client: winnow.Client, path: str, tid: int | None) -> None:
+        self._client, self._path, self._tid = client, path, tid
+        self._found: Any = None
+        self._through = 0
+
+    def deletion(self, app: Any) -> Any:
+        from winnow_zodb.trash._deletions import deletions
+
+        found = self._found
+        newer = list(deletions(app, self._client, after=self._through)) if found else []
+        if not found or any(it.item == found.item or it.path == found.path for it in newer):
+            found = _find(app, self._client, self._path, self._tid)
+        elif newer:
+            found = found._replace(items={*found.items, *newer[-1].items})
+        self._found, self._through = found, app._p_jar._storage._reader.shown_through()
+        return found
 
 
 def _find(app: Any, client: winnow.Client, path: str, tid: int | None) -> Any:

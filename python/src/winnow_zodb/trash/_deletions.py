@@ -41,12 +41,14 @@ def has_left_the_window(client: winnow.Client, tid: int) -> bool:
     return tid <= client.list_versions(winnow.ROOT, limit=1).oldest_snapshot
 
 
-def deletions(app: Any, client: winnow.Client) -> Iterator[Deletion]:
-    """Newest first. What was only moved, or has come back, is left out."""
+def deletions(app: Any, client: winnow.Client, after: int = 0) -> Iterator[Deletion]:
+    """Newest first, back to that TID. What was only moved, or has come back, is left out."""
     connection, tree = app._p_jar, Tree(app)
     history = client.read([]).history
     for entry in transactions(client):
         tid = int(entry["id"])
+        if tid <= after:
+            return
         if not connection._storage._reader.shows(tid):  # It is newer than the tree.
             continue
         before = winnow.Snapshot(tid - 1, history)

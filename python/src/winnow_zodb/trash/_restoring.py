@@ -39,7 +39,8 @@ def restore(app: Any, client: winnow.Client, deletion: Deletion) -> tuple[Any, l
         tops.update(plone.histories(old.values()) if plone else {})
         own = {id: thing for id, thing in tops.items() if id not in live.places}
         # Another deleted item may be restored too, so it counts as a user of what it refers to.
-        others = {0, id_of_item(app), *deletion.items, *_registries(folder)} - own.keys()
+        items = {*live.places, *deletion.items}
+        others = {0, id_of_item(app), *items, *_registries(folder)} - own.keys()
         mends = plone.mends if plone else lambda _: False
         missed = revert(app._p_jar, client, deletion, own, others, mends)
         missed += _leave_out_the_moved(item, live)
