@@ -283,7 +283,8 @@ final class JudgeCalls {
 
   /** Has a copy find {@link Raises} for the judge, for objects in any partitions. */
   @RequestId(value = 0x8d3b61f7c2a90e54L, cost = Cost.PACED)
-  record FindRaises(int partition, Viewpoint view, IdSet ids) implements Request<Raises.Found> {}
+  record FindRaises(int partition, Viewpoint view, IdSet ids, int room)
+      implements Request<Raises.Found> {}
 
   record Fallen(IdSet ids) {}
 }

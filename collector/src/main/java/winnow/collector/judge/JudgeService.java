@@ -77,7 +77,8 @@ public final class JudgeService {
     network.serve(
         JudgeCalls.FindRaises.class,
         partition,
-        ask -> Raises.find(copies.forOneSweep(), index.limits(), ask.view(), ask.ids()));
+        ask ->
+            Raises.find(copies.forOneSweep(), index.limits(), ask.view(), ask.ids(), ask.room()));
   }
 
   /**

@@ -1,6 +1,5 @@
 package winnow.collector.judge;
 
-import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,10 +31,7 @@ import winnow.runtime.Promise;
  * later finds. So what it finds is logged as pieces, which hides it from later searches, and every
  * object that it referred to is checked for an unmarked support. That repeats until all have one.
  *
- * <p>Where many objects have lost their supports, it climbs only from a sample. If some of that is
- * dead, the workers search below all the others together. If none is, the others are {@link
- * Reseating reseated}. The sample doubles each time, so what neither can decide is climbed in the
- * end.
+ * <p>{@link Tactics} chooses how each search goes about it.
  *
  * <p>A failed call is repeated alone. The workers keep what they have walked until the verdict is
  * logged, so the next attempt, by this judge or another, adopts that and reads only the rest.
@@ -46,17 +42,9 @@ final class LargeCommit {
   /** With more objects in doubt, all are searched from together, and one stands for them. */
   private static final int MOST_TOPS = 256;
 
-  /** The first sample is this fraction of a batch of climbs. */
-  private static final int SAMPLES_A_BATCH = 256;
-
-  /** A search below many objects may read so many times the rows that their sample promises. */
-  private static final int MARGIN = 4;
-
   /** Every portion needs every partition. With more, a busy one would answer them all too late. */
   private static final int CHECKERS = 8;
 
-  private static final int RAISES_SINCE = 7;
-  private static final int MOST_DOUBLINGS = 20;
   private static final long NO_TOP = -1;
 
   /**
@@ -66,10 +54,9 @@ final class LargeCommit {
    * @param doubtful those whose supports have yet to be checked
    * @param border what the orphans of its last search refer to. Only their fall can unseat these
    * @param found those orphans, until they are logged
-   * @param searches how many it has had
    */
   private record Group(
-      long top, IdSet unseated, IdSet doubtful, IdSet border, IdSet found, int searches) {}
+      long top, IdSet unseated, IdSet doubtful, IdSet border, IdSet found, Tactics tactics) {}
 
   private final SearchContext base;
   private final Replica replica;
@@ -182,7 +169,15 @@ final class LargeCommit {
   private void settleEach(List<IdSet> groups) {
     Deque<Group> waiting = new ArrayDeque<>();
     groups.forEach(
-        ids -> waiting.add(new Group(NO_TOP, new IdSet(), ids, new IdSet(), new IdSet(), 0)));
+        ids ->
+            waiting.add(
+                new Group(
+                    NO_TOP,
+                    new IdSet(),
+                    ids,
+                    new IdSet(),
+                    new IdSet(),
+                    new Tactics(this::living, ranks))));
     while (!waiting.isEmpty()) {
       List<Group> searched = searchSome(waiting);
       ranks.flush();
@@ -225,13 +220,7 @@ final class LargeCommit {
   private Group search(Group group, IdSet doubtful, IdSet unlogged) {
     Search search = new Search(living(), unlogged, pieces.fingerprint());
     searching = search;
-    int growth = 1 << Math.min(group.searches(), MOST_DOUBLINGS);
-    IdSet undecided = run(search, () -> findDead(search, doubtful, growth));
-    IdSet reseated = new IdSet();
-    if (!undecided.isEmpty() && search.members().isEmpty() && mayRaise()) {
-      ranks.flush();
-      reseated = Reseating.run(living(), ranks, undecided);
-    }
+    IdSet reseated = run(search, () -> group.tactics().search(search, doubtful));
     // A copy of 50 million scattered ids would take over 100 MB.
     IdSet unseated = search.unseated();
     IdSet border = search.border().without(unseated);
@@ -240,31 +229,7 @@ final class LargeCommit {
     searching = null;
     lost.addAll(found);
     return new Group(
-        named,
-        unseated,
-        doubtful.without(found).without(reseated),
-        border,
-        found,
-        group.searches() + 1);
-  }
-
-  /** Returns the objects from which it has not climbed. */
-  private IdSet findDead(Search search, IdSet unseated, int growth) {
-    int climbs = growth * Math.ceilDiv(base.limits().sweepCandidates(), SAMPLES_A_BATCH);
-    Search.Sample sample = search.decideSome(unseated, climbs);
-    if (sample.deadEach() > 0 && !sample.undecided().isEmpty()) {
-      // A larger set spreads by itself, and says little of the others.
-      long each = Math.min(sample.deadEach(), base.limits().spreading().rows());
-      ranks.flush();
-      search.fall(
-          sample.undecided(),
-          LongMath.saturatedMultiply(each * sample.undecided().size(), (long) MARGIN * growth));
-    }
-    return sample.undecided();
-  }
-
-  private boolean mayRaise() {
-    return replica.cluster().topology().clusterVersion() >= RAISES_SINCE;
+        named, unseated, doubtful.without(found).without(reseated), border, found, group.tactics());
   }
 
   /** Unmarks all that the unmarked ones among the new referrers of marked objects reach. */

@@ -36,6 +36,11 @@ final class LineLog implements RankLog {
     return logged;
   }
 
+  /** Those that are logged, and those that wait. */
+  long found() {
+    return logged + waiting.size();
+  }
+
   @Override
   public void submit(SearchContext context, List<CollectorRecord.Lowered> lines, long due) {
     waiting.addAll(lines);
@@ -54,7 +59,8 @@ final class LineLog implements RankLog {
   }
 
   /** In a fiber: returns once this copy has applied every line. */
-  void flush() {
+  @Override
+  public void flush() {
     send();
     verdicts.awaitRaises();
     raises = false;

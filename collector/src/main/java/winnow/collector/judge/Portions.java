@@ -17,9 +17,12 @@ import winnow.runtime.Unavailable;
 /**
  * Shares work on any number of objects among the collectors. Each takes one portion after another,
  * so a slow one takes fewer. A helper that fails gets no more, and its portion goes back. The judge
- * takes portions too, and its own calls are repeated.
+ * takes portions too while helpers are few, and its own calls are repeated.
  */
 final class Portions<R> {
+  /** With so many, the judge has enough to do with their results. */
+  private static final int ENOUGH_HELPERS = 8;
+
   /** A node, and one partition that it serves. */
   private record Helper(String node, int partition) {}
 
@@ -91,7 +94,7 @@ final class Portions<R> {
   }
 
   private void handOut(IdSet rest, Deque<Helper> idle) {
-    if (!busyHere && !rest.isEmpty()) {
+    if (!busyHere && !rest.isEmpty() && busyHelpers + idle.size() < ENOUGH_HELPERS) {
       busyHere = true;
       IdSet own = rest.take(portion);
       expect(new Arrival<>(null, own, context.replica().loop().fork(() -> here.apply(own))));

@@ -15,8 +15,11 @@ import winnow.model.log.CollectorRecord.Lowered;
 final class Reseating {
   private static final Logger LOG = LoggerFactory.getLogger(Reseating.class);
 
-  /** Their portions are a quarter of a check's, so the partitions have no more to do at once. */
-  private static final int HELPERS = 32;
+  /** A portion takes dozens of round trips, so each helper should need only one. */
+  private static final int HELPERS = 64;
+
+  /** Each also calls every partition in each of those, so it is this part of a request at least. */
+  private static final int LEAST_PORTION_DIVISOR = 2;
 
   private final LineLog log;
   private final IdSet seated = new IdSet();
@@ -31,16 +34,18 @@ final class Reseating {
   /**
    * In a fiber: returns the objects that now have sound supports. The view must show every line and
    * piece that the attempt has found.
+   *
+   * @param room how many references the objects of one raise may have
    */
-  static IdSet run(SearchContext context, LineLog log, IdSet unseated) {
+  static IdSet run(SearchContext context, LineLog log, IdSet unseated, int room) {
     long beganMs = context.replica().loop().millis();
     Reseating reseating = new Reseating(log);
     new Portions<>(
             context,
-            context.limits().followRows(),
+            portion(context.limits().followRows(), unseated.size()),
             HELPERS,
-            ids -> Raises.find(context.copies(), context.limits(), context.view(), ids),
-            (to, ids) -> new JudgeCalls.FindRaises(to, context.view(), ids))
+            ids -> Raises.find(context.copies(), context.limits(), context.view(), ids, room),
+            (to, ids) -> new JudgeCalls.FindRaises(to, context.view(), ids, room))
         .run(unseated, reseating::take);
     log.flush();
     context.replica().counters().get("ranks_raised").add(reseating.raised.size());
@@ -55,6 +60,14 @@ final class Reseating {
     }
     reseating.moved.addAll(reseating.seated);
     return reseating.moved;
+  }
+
+  /** It reckons with an eighth of the helpers being slow or down. */
+  private static int portion(int requestRows, long objects) {
+    return Math.clamp(
+        Math.ceilDiv(objects, HELPERS - HELPERS / 8),
+        Math.ceilDiv(requestRows, LEAST_PORTION_DIVISOR),
+        3 * requestRows / 2);
   }
 
   private IdSet take(Raises.Found found) {

@@ -1,6 +1,8 @@
 package winnow.collector.search;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.Hints;
 import winnow.model.IdSet;
@@ -29,6 +31,12 @@ final class Extend {
 
   /** About how many it takes to go down and to confirm what is shared. */
   private static final int ROUND_TRIPS_A_ROUND = 4;
+
+  /** A fall from the members reads them again, which must be little beside their documents. */
+  private static final int MEMBERS_A_DOCUMENT = 4;
+
+  /** Beyond so many rows for each, that fall may be in a living subtree. */
+  private static final int ROWS_A_DOCUMENT = 512;
 
   private final SearchContext context;
   private final Findings findings;
@@ -82,21 +90,44 @@ final class Extend {
     findings.wide = new IdSet();
     IdSet from = edge.without(findings.members);
     from.remove(Ids.ROOT);
-    if (context.view().judges() && seemsAlive(from)) {
-      findings.border.addAll(from);
-      return true;
+    if (context.view().judges() && from.size() > context.limits().spreading().rows()) {
+      List<SearchCalls.Sketch> resting = restingInASampleOf(from);
+      if (resting.isEmpty()) {
+        // The judge checks the support of each anyway, so a flood would only read them twice.
+        findings.border.addAll(from);
+        return true;
+      }
+      if (fellAsDocuments(from, resting)) {
+        return true;
+      }
+      from.removeAll(findings.members);
     }
     return from.size() <= mostRows && flood.run(from, this::onward);
   }
 
   /**
-   * Whether they are many, and none of an even sample hangs from a member. The judge checks the
-   * support of each anyway, so a flood would only read them twice.
+   * A flood along orphans would stop at each document whose parts point back to it. If most of the
+   * referents are such, a {@link Fall} from the members takes its place.
    */
-  private boolean seemsAlive(IdSet referents) {
-    if (referents.size() <= context.limits().spreading().rows()) {
+  private boolean fellAsDocuments(IdSet referents, List<SearchCalls.Sketch> resting) {
+    if (findings.members.size() > MEMBERS_A_DOCUMENT * referents.size()
+        || 2 * resting.stream().filter(Extend::isADocument).count() <= resting.size()) {
       return false;
     }
+    long rows = ROWS_A_DOCUMENT * referents.size();
+    return Fall.run(context, findings, SearchCalls.Along.UNSHARED, findings.members.copy(), rows);
+  }
+
+  /** Whether it has other referrers than its lead, and refers to them all. */
+  private static boolean isADocument(SearchCalls.Sketch row) {
+    return row.referrers().length > 1
+        && Arrays.stream(row.referrers())
+            .skip(1)
+            .allMatch(id -> Arrays.binarySearch(row.referents(), id) >= 0);
+  }
+
+  /** Those of an even sample that hang from a member, or from nothing. */
+  private List<SearchCalls.Sketch> restingInASampleOf(IdSet referents) {
     long stride = Math.ceilDiv(referents.size(), context.limits().sweepCandidates());
     IdSet sample = new IdSet();
     long[] untilNext = {0};
@@ -109,11 +140,9 @@ final class Extend {
           }
         });
     return context.sketch(sample).stream()
-        .allMatch(
-            row ->
-                row.hidden()
-                    || (row.referrers().length > 0
-                        && !findings.members.contains(row.referrers()[0])));
+        .filter(row -> !row.hidden())
+        .filter(row -> row.referrers().length == 0 || findings.members.contains(row.referrers()[0]))
+        .toList();
   }
 
   private @Nullable IdSet onward(SearchCalls.Followed reply) {

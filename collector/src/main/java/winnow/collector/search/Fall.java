@@ -1,6 +1,7 @@
 package winnow.collector.search;
 
 import java.util.stream.IntStream;
+import winnow.collector.search.SearchCalls.Along;
 import winnow.collector.search.SearchCalls.Followed;
 import winnow.collector.search.spread.DistributedWalk;
 import winnow.model.IdSet;
@@ -24,20 +25,22 @@ final class Fall {
   }
 
   /**
-   * In a fiber. It leaves out of the border what rests on a living object, so the index must have
-   * all the supports that have been found so far.
+   * In a fiber. Returns whether it has seen to the referents of all the objects that it began from.
    *
    * @param mostRows after about so many it goes no further down, as it may be in a living subtree
    */
-  static void run(SearchContext context, Findings findings, IdSet unseated, long mostRows) {
+  static boolean run(
+      SearchContext context, Findings findings, Along along, IdSet from, long mostRows) {
+    // It leaves out of the border what rests on a living object, so it must see every new support.
+    context.ranks().flush();
     context.replica().counters().get("falls_searched").increment();
     IntStream.range(0, context.replica().partitions()).forEach(findings.claimedIn::add);
     var latest = context.with(context.view().at(context.replica().position()));
-    new Fall(latest, findings).decide(unseated, mostRows);
+    return new Fall(latest, findings).decide(along, from, mostRows);
   }
 
-  private void decide(IdSet unseated, long mostRows) {
-    Followed down = run(DistributedWalk.downTheSupports(context, unseated, mostRows));
+  private boolean decide(Along along, IdSet from, long mostRows) {
+    Followed down = run(DistributedWalk.downTheSupports(context, along, from, mostRows));
     IdSet dead = down.visited();
     IdSet outside = down.aside().without(dead).without(findings.members);
     if (!outside.isEmpty()) {
@@ -46,14 +49,15 @@ final class Fall {
       DistributedWalk rescue = DistributedWalk.within(context, outside, fence);
       Followed reached = run(rescue);
       if (rescue.wasCutShort()) {
-        return;
+        return false;
       }
       // With one referrer, an object that lives cannot rest on one that is dead.
       findings.unseated.addAll(reached.spared().and(dead));
       dead.removeAll(reached.visited());
     }
     findings.members.addAll(dead);
-    findings.border.addAll(down.spared());
+    findings.unseated.addAll(down.spared());
+    return from.without(dead).isEmpty();
   }
 
   private Followed run(DistributedWalk flood) {

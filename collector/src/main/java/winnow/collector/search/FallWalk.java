@@ -118,18 +118,32 @@ final class FallWalk {
       return;
     }
     if (row.isSupported() ? row.hints().support() == referrer : hasNoOtherWayIn(row, referrer)) {
-      enter(row);
+      if (request.along() == SearchCalls.Along.UNSHARED && isShared(row, referrer)) {
+        spared.add(id);
+      } else {
+        enter(row);
+      }
     } else if (!row.isSupported()) {
       spared.add(id);
     }
   }
 
-  /** For a row without a support. The referrers that it refers to are likely to be its parts. */
+  /** One that points back to its support is never spared, since it would keep that. */
+  private static boolean isShared(Row row, long support) {
+    return row.referents().isWhole()
+        && Arrays.binarySearch(row.referents().inline(), support) < 0
+        && !hasNoOtherWayIn(row, support);
+  }
+
+  /** The referrers that it refers to are likely to be its parts. */
   private static boolean hasNoOtherWayIn(Row row, long referrer) {
     long[] referents = row.referents().inline();
-    return row.referrers().isWhole()
-        && Arrays.stream(row.referrers().inline())
-            .allMatch(id -> id == referrer || Arrays.binarySearch(referents, id) >= 0);
+    for (long id : row.referrers().inline()) {
+      if (id != referrer && Arrays.binarySearch(referents, id) < 0) {
+        return false;
+      }
+    }
+    return row.referrers().isWhole();
   }
 
   private void enter(Row row) {

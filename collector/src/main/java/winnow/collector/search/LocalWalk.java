@@ -139,7 +139,7 @@ final class LocalWalk {
       case ABOVE -> climbUnlessAnchor(id);
       case REACHED -> descendIfShown(id);
       case FENCED -> descendIfShownToFence(id);
-      case RESTING -> throw new IllegalArgumentException("that is a FallWalk");
+      case RESTING, UNSHARED -> throw new IllegalArgumentException("that is a FallWalk");
       case REFERENTS -> descend(id, next::add);
       case PATHS -> descendWithinFence(id);
       case MEMBERS -> descendIfMember(id);

@@ -101,7 +101,11 @@ public final class Raises {
       return hasFallen
           && row.rank().equals(Rank.OLD)
           && supportsRank.equals(Rank.OLD)
-          && (failed || !next.isEmpty() || lines.size() > SMALL + 1);
+          && (row.referents().length > 0 || !row.allReferents());
+    }
+
+    boolean isSmall() {
+      return !failed && next.isEmpty() && lines.size() <= SMALL + 1;
     }
   }
 
@@ -110,18 +114,25 @@ public final class Raises {
   private final IndexClient copies;
   private final CollectorTuning limits;
   private final Viewpoint view;
+  private final int room;
   private final IdSet seated = new IdSet();
   private final IdSet rest = new IdSet();
 
-  private Raises(IndexClient copies, CollectorTuning limits, Viewpoint view) {
+  private Raises(IndexClient copies, CollectorTuning limits, Viewpoint view, int room) {
+    this.room = room;
     this.copies = copies;
     this.limits = limits;
     this.view = view;
   }
 
-  /** In a fiber. Each raise is sound by itself, but two may name the same objects. */
-  public static Found find(IndexClient copies, CollectorTuning limits, Viewpoint view, IdSet ids) {
-    return new Raises(copies, limits, view).find(ids);
+  /**
+   * In a fiber. Each raise is sound by itself, but two may name the same objects.
+   *
+   * @param room how many references the objects of one raise may have
+   */
+  public static Found find(
+      IndexClient copies, CollectorTuning limits, Viewpoint view, IdSet ids, int room) {
+    return new Raises(copies, limits, view, room).find(ids);
   }
 
   private Found find(IdSet ids) {
@@ -132,7 +143,7 @@ public final class Raises {
     all.forEach(riser -> sharers.addTo(riser.support, 1));
     for (Riser riser : all) {
       // Lowering a support is done once for all who share it.
-      riser.room = 2 * limits.inlineLinks() / sharers.get(riser.support);
+      riser.room = room / sharers.get(riser.support);
       if (riser.supportsRank.isBelow(riser.row.rank())) {
         riser.keepRank();
       } else {
@@ -149,7 +160,10 @@ public final class Raises {
         rest);
   }
 
-  private void restOnEquals(List<Riser> risers) {
+  /** If most are not small, the others join them, since a raise would break the chains below it. */
+  private void restOnEquals(List<Riser> all) {
+    List<Riser> large = all.stream().filter(riser -> !riser.isSmall()).toList();
+    List<Riser> risers = 2 * large.size() >= all.size() ? all : large;
     Long2LongMap proposed = new Long2LongOpenHashMap();
     risers.forEach(riser -> proposed.put(riser.row.id(), riser.support));
     SupportChains chains = new SupportChains(copies, limits, view, proposed);
@@ -157,6 +171,8 @@ public final class Raises {
       if (chains.holds(riser.row.id())) {
         riser.keepRank();
         rest.remove(riser.row.id());
+      } else if (chains.waits(riser.row.id())) {
+        riser.failed |= !riser.next.isEmpty();
       }
     }
   }
@@ -269,7 +285,7 @@ public final class Raises {
   }
 
   private long mostRows() {
-    return 4L * limits.followRows();
+    return 6L * limits.followRows();
   }
 
   /** A row that is hidden or missing has the top rank. */

@@ -12,6 +12,9 @@ public interface RankLog {
    */
   void submit(SearchContext context, List<CollectorRecord.Lowered> lines, long due);
 
+  /** In a fiber: returns once the index has every line so far. */
+  default void flush() {}
+
   /** A sweep's lines, which change only the trash that is older than its horizon. */
   RankLog OF_SWEEPS =
       (context, lines, due) -> {

@@ -22,8 +22,8 @@ public final class Search {
   /** Once so many of its candidates have met claims, the rest are likely to. */
   private static final int MOST_PARKED = 3;
 
-  /** A random choice among millions is made among this many for each that it needs. */
-  private static final int SPACED_FOR_ONE = 4_096;
+  /** A random choice among millions is made among about so many. */
+  private static final int LEAST_CHOICE = 4_096;
 
   /** Climbs from up to so many times a sample's objects cost less than floods on the workers. */
   private static final int CLIMBS_A_SAMPLE = 4;
@@ -228,12 +228,9 @@ public final class Search {
     return new Sample(rest.without(findings.members), Math.ceilDiv(found, climbs));
   }
 
-  /**
-   * For the judge: adds the dead that a {@link Fall} finds within about so many rows. The index
-   * must have every line that this search has found.
-   */
+  /** For the judge: adds the dead that a {@link Fall} finds within about so many rows. */
   public void fall(IdSet unseated, long mostRows) {
-    Fall.run(context, findings, unseated, mostRows);
+    Fall.run(context, findings, SearchCalls.Along.RESTING, unseated, mostRows);
   }
 
   /**
@@ -319,7 +316,7 @@ public final class Search {
 
   /** Ids often ascend along a path, and climbs in that order would all be too short to jump. */
   private static IdSet takeAtRandom(IdSet ids, int count) {
-    long[] all = evenlySpaced(ids, (long) SPACED_FOR_ONE * count).toArray();
+    long[] all = evenlySpaced(ids, Math.max(LEAST_CHOICE, 2L * count)).toArray();
     LongArrays.unstableSort(
         all, (a, b) -> Long.compare(HashCommon.murmurHash3(a), HashCommon.murmurHash3(b)));
     IdSet taken = IdSet.of(Arrays.copyOf(all, Math.min(count, all.length)));

@@ -60,6 +60,8 @@ public final class SearchCalls {
     REACHED,
     /** Referents that rest on their referrer, for a {@link Fall}. Only workers follow these. */
     RESTING,
+    /** The same, but it spares those that something besides their own parts may keep. */
+    UNSHARED,
     /** All referents inside the flood's fence that the lens shows. Only workers follow these. */
     FENCED,
     /** One step, to all referents. */
@@ -76,7 +78,12 @@ public final class SearchCalls {
 
     /** Whether only workers run the flood. It never meets a reason to end early. */
     public boolean isOfAFall() {
-      return this == RESTING || this == FENCED;
+      return followsSupports() || this == FENCED;
+    }
+
+    /** Whether the flood carries {@link Edges}. */
+    public boolean followsSupports() {
+      return this == RESTING || this == UNSHARED;
     }
 
     /** Whether the flood decides by itself where it goes, and so can be left to workers. */

@@ -60,6 +60,13 @@ public final class SearchService {
   }
 
   private SearchCalls.Sketches read(SearchCalls.Read request) {
+    // Each round of the judge's helpers reads only a few rows of a block, and comes back for more.
+    return request.walker().equals(SearchCalls.Walker.NOBODY)
+        ? index.searchCache().during(() -> sketches(request))
+        : sketches(request);
+  }
+
+  private SearchCalls.Sketches sketches(SearchCalls.Read request) {
     Reading reading = new Reading(replica, index, request.view()).expecting(request.ids());
     List<SearchCalls.Sketch> rows = new ArrayList<>();
 
@@ -151,7 +158,7 @@ public final class SearchService {
     int orderedIds = index.limits().spreading().orderedIds();
     VisitedSets.Open trail = trails.open(request);
     Supplier<SearchCalls.Followed> walk =
-        request.along() == SearchCalls.Along.RESTING
+        request.along().followsSupports()
             ? new FallWalk(replica, index.limits(), reading, request, trail)::run
             : () -> new LocalWalk(replica, reading, request, trail, orderedIds).run(trails);
     boolean isLong = request.view().background() && request.size() >= orderedIds;
@@ -161,7 +168,9 @@ public final class SearchService {
   private SupportChains.Chains chains(SupportChains.GetChains request) {
     replica.counters().get("support_chains_followed").add(request.ids().size());
     Reading reading = new Reading(replica, index, request.view());
-    return SupportChains.read(reading, request, replica.partitions());
+    return index
+        .searchCache()
+        .during(() -> SupportChains.read(reading, request, replica.partitions()));
   }
 
   private SearchCalls.Group group(SearchCalls.GetGroup request) {

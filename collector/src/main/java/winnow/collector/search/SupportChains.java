@@ -26,6 +26,9 @@ final class SupportChains {
   /** Where a chain ends that is neither at the root nor at a lower rank. */
   private static final long BROKEN = -1;
 
+  /** Where it ends at an object that is unseated too. Once that has a support, it may hold. */
+  private static final long FALLEN = -3;
+
   private static final long UNREAD = -2;
   private static final int ROWS_A_START = 16;
 
@@ -34,7 +37,7 @@ final class SupportChains {
   record GetChains(int partition, Viewpoint view, IdSet ids, int budget)
       implements Request<Chains> {}
 
-  /** Pairs of an object and what comes next: its support, the root, or {@link #BROKEN}. */
+  /** Pairs of an object and what comes next: its support, the root, or an end. */
   record Chains(long[] pairs) {}
 
   private final Long2LongOpenHashMap next = new Long2LongOpenHashMap();
@@ -95,25 +98,35 @@ final class SupportChains {
   }
 
   private static long nextOf(@Nullable Row row) {
-    if (row != null && row.rank().isBelow(Rank.OLD)) {
+    if (row == null) {
+      return FALLEN;
+    }
+    if (row.rank().isBelow(Rank.OLD)) {
       return Ids.ROOT;
     }
-    return row != null && row.rank().equals(Rank.OLD) && row.isSupported()
-        ? row.hints().support()
-        : BROKEN;
+    return row.rank().equals(Rank.OLD) && row.isSupported() ? row.hints().support() : BROKEN;
   }
 
   /** Whether the object's chain ends well, once all the proposed supports on it are taken. */
   boolean holds(long id) {
+    return endOf(id) == Ids.ROOT;
+  }
+
+  /** Whether it ends at another unseated object, for which nothing was proposed. */
+  boolean waits(long id) {
+    return endOf(id) == FALLEN;
+  }
+
+  private long endOf(long id) {
     LongArrayList way = new LongArrayList();
     long at = id;
     while (at > Ids.ROOT) {
       way.add(at);
       at = next.put(at, BROKEN); // That also ends a cycle.
     }
-    long end = at == Ids.ROOT ? Ids.ROOT : BROKEN;
+    long end = at == UNREAD ? BROKEN : at;
     way.forEach((long passed) -> next.put(passed, end));
-    return end == Ids.ROOT;
+    return end;
   }
 
   private IdSet unreadAmong(LongArrayList ids) {

@@ -200,7 +200,7 @@ final class JudgeMutants {
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
-                  "fall_leaves_a_border", drop(FALL, "findings.border.addAll(down.spared());")),
+                  "fall_leaves_a_border", drop(FALL, "findings.unseated.addAll(down.spared());")),
               UNSEATED,
               "whileSupportsAreMended",
               "WRONG_VERDICT"),

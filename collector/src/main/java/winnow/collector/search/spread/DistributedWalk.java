@@ -136,10 +136,10 @@ public final class DistributedWalk {
     context.replica().counters().get(adopted ? "searches_resumed" : "searches_spread").increment();
   }
 
-  /** In a fiber: a flood along {@link Along#RESTING} that is cut short after about so many rows. */
-  public static DistributedWalk downTheSupports(SearchContext context, IdSet from, long mostRows) {
-    var flood =
-        new DistributedWalk(context, Along.RESTING, from, new IdSet(), 0, new ScanPermit(), false);
+  /** In a fiber: a flood down the supports that is cut short after about so many rows. */
+  public static DistributedWalk downTheSupports(
+      SearchContext context, Along along, IdSet from, long mostRows) {
+    var flood = new DistributedWalk(context, along, from, new IdSet(), 0, new ScanPermit(), false);
     flood.mostRows = mostRows;
     return flood;
   }

@@ -346,7 +346,7 @@ final class Worker {
     seen.addAll(reply.visited());
     spared.addAll(reply.spared());
     due = Math.min(due, reply.due());
-    if (current.name().along() == SearchCalls.Along.RESTING) {
+    if (current.name().along().followsSupports()) {
       edges.add(reply.pairs());
     } else if (shared.size() < 2 * Math.ceilDiv(limits.mostShared(), current.workers().size())) {
       shared.addElements(shared.size(), reply.pairs());
