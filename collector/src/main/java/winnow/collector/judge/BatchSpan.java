@@ -6,7 +6,13 @@ package winnow.collector.judge;
  * short ones cannot keep up.
  */
 final class BatchSpan {
-  private static final double BEST_FULLNESS = 1;
+  /** With many partitions a round waits long for the slowest, so passes come nearer their bound. */
+  private static final double BEST_FULLNESS_OF_MANY = 1.6;
+
+  /** A pass that was so full shows how dense the commits are. */
+  private static final double TELLING_FULLNESS = 0.1;
+
+  private static final double GROWTH_IF_TOLD = 4;
   private static final double AFTER_TOO_LONG = 0.7;
   private static final double GROWTH = 1.3;
 
@@ -23,13 +29,21 @@ final class BatchSpan {
 
   private static final double AFTER_LARGE = 250_000;
 
+  private static final double LONGEST_GUESS = 20_000_000;
+
   private final boolean few;
+  private final double bestFullness;
+  private double longGuess = LONG_GUESS;
   private double tids;
   private double growth = GROWTH;
   private long tried;
 
+  /** Whether something else than a pass's size has ended one, as a busy partition's epoch does. */
+  private boolean endsBeforeFull;
+
   BatchSpan(int partitions) {
     few = partitions <= FEW_PARTITIONS;
+    bestFullness = few ? 1 : BEST_FULLNESS_OF_MANY;
     tids = guess(0);
   }
 
@@ -40,20 +54,25 @@ final class BatchSpan {
 
   /** It grows ever faster while batches fit, so that a quiet night takes only a few. */
   void took(long span, boolean wasTooLong, double fullness) {
-    double factor = Math.min(wasTooLong ? AFTER_TOO_LONG : growth, BEST_FULLNESS / fullness);
+    boolean tells = !few && fullness >= TELLING_FULLNESS;
+    endsBeforeFull |= wasTooLong;
+    double most = tells && !endsBeforeFull ? Math.max(growth, GROWTH_IF_TOLD) : growth;
+    double factor = Math.min(wasTooLong ? AFTER_TOO_LONG : most, bestFullness / fullness);
     tids = Math.max(LEAST, span * factor);
+    longGuess = tells ? Math.clamp(tids, LONG_GUESS, LONGEST_GUESS) : longGuess;
     growth = factor < growth ? GROWTH : growth * GROWTH;
   }
 
   /** The batch gave up its later commits, and those that it kept filled so much of a pass. */
   void overran(long keptSpan, double keptFullness) {
-    tids = Math.max(LEAST, Math.min(tried / 2.0, keptSpan * BEST_FULLNESS / keptFullness));
+    tids = Math.max(LEAST, Math.min(tried / 2.0, keptSpan * bestFullness / keptFullness));
     growth = GROWTH;
   }
 
   /** The batch ended at the newest commit, so the next may be longer. */
   void caughtUp(long span, double fullness) {
-    tids = guess(span * BEST_FULLNESS / fullness);
+    endsBeforeFull = false;
+    tids = guess(span * bestFullness / fullness);
     growth = GROWTH;
   }
 
@@ -68,11 +87,12 @@ final class BatchSpan {
 
   /** The batch may have been too long to be answered in time. */
   void failed() {
+    longGuess = LONG_GUESS;
     tids = Math.clamp(tried / 2.0, LEAST_AFTER_FAILURE, few ? Double.MAX_VALUE : SHORT_GUESS);
     growth = GROWTH_AFTER_FAILURE;
   }
 
   private double guess(double fitting) {
-    return few ? Double.POSITIVE_INFINITY : Math.clamp(fitting, SHORT_GUESS, LONG_GUESS);
+    return few ? Double.POSITIVE_INFINITY : Math.clamp(fitting, SHORT_GUESS, longGuess);
   }
 }

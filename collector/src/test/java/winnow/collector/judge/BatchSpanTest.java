@@ -36,6 +36,21 @@ class BatchSpanTest {
   }
 
   @Test
+  void onManyPartitionsASteadyBacklogSoonGetsFullBatchesAndKeepsThem() {
+    double secondsToFill = 10;
+    for (int batches = 0; batches < 3; batches++) {
+      long span = many.end(0, DAY);
+      many.took(span, false, span / secondsToFill / SECOND);
+      assertThat(many.end(0, DAY)).isLessThan((long) (2 * secondsToFill * SECOND));
+    }
+    long span = many.end(0, DAY);
+    many.took(span, false, span / secondsToFill / SECOND);
+    many.caughtUp(SECOND, 1 / secondsToFill);
+
+    assertThat(many.end(0, DAY)).isBetween(15 * SECOND, 17 * SECOND);
+  }
+
+  @Test
   void aQuietDayTakesFewBatchesEvenAfterAnOverfullOne() {
     many.took(1, true, 1_000);
     long after = 0;

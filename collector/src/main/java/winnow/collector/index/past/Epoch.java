@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -205,12 +206,22 @@ final class Epoch {
   }
 
   /**
-   * Visits, oldest first, what the commits after a TID did to the object, apart from its {@link
-   * #pagedChanges}. Returns how many references that was.
+   * Visits each referrer or referent in a range of ids, as often as the commits after a TID added
+   * or dropped it, apart from the {@link #pagedChanges}. Returns how many changes it looked at. Few
+   * of a hub's are in the range, so the loop is kept tight.
    */
-  int forEachHeld(long id, long after, Dates.ReferenceVisitor visitor) {
+  int forEachHeld(
+      long id, boolean ofReferrers, long after, long from, long through, LongConsumer visitor) {
     LongArrayList own = flipsOf(id);
-    return visit(own, indexAfter(own, after), own.size(), visitor);
+    long[] all = own.elements();
+    int first = indexAfter(own, after);
+    for (int at = first, end = own.size(); at < end; at += 2) {
+      long other = all[at + 1];
+      if (other <= through && other >= from && ((all[at] & OF_REFERRERS) != 0) == ofReferrers) {
+        visitor.accept(other);
+      }
+    }
+    return (own.size() - first) / 2;
   }
 
   private static int visit(LongArrayList own, int first, int end, Dates.ReferenceVisitor visitor) {

@@ -248,15 +248,7 @@ public final class Past {
     List<Entries.Entry> later = entries(row, ofReferrers, from, limit);
     later.stream().filter(Entries.Entry::differs).forEach(it -> flip.accept(it.end().other()));
     long last = later.size() < limit ? through : Math.min(through, later.getLast().end().other());
-    undone.add(
-        epoch.forEachHeld(
-            row.id(),
-            tid,
-            (_, side, other, _) -> {
-              if (side == ofReferrers) {
-                flip.accept(other);
-              }
-            }));
+    undone.add(epoch.forEachHeld(row.id(), ofReferrers, tid, from, last, flip));
     for (Dates.Change change : epoch.pagedChanges(row.id(), tid)) {
       ReferenceDiff large = ofReferrers ? change.referrers() : change.referents();
       for (long[] ids : List.of(large.added(), large.dropped())) {
