@@ -61,6 +61,27 @@ class JudgeCallsCostTest {
     assertThat(apart).isBetween(1L, 5 * together);
   }
 
+  /** Each is a chain that is too long to raise, and its entry is cheap to lower. */
+  @Test
+  void liveDocumentsThatRestOnAnArchiveAreNotRead() {
+    long archive = child(ROOT);
+    long[] tops =
+        LongStream.generate(() -> scene.plant(archive, 150, 1, false)[0]).limit(COUNT).toArray();
+    long catalog = child(ROOT);
+    Scene.Edit entries = scene.edit();
+    for (long top : tops) {
+      long entry = scene.nearId();
+      entries.link(catalog, entry).link(entry, top);
+    }
+    entries.commit();
+    awaitVerdict();
+    long before = scene.counter("index_rows_read");
+
+    callsToJudge(() -> scene.edit().unlink(ROOT, archive).commit());
+
+    assertThat(scene.counter("index_rows_read") - before).isBetween(1L, 30L * COUNT);
+  }
+
   /** An object rests on the referrer with which it was created. */
   private long callsForAnArchive(boolean holdsTheSupports) {
     long archive = child(ROOT);

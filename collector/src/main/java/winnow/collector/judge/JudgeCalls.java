@@ -5,7 +5,7 @@ import winnow.collector.index.Links;
 import winnow.collector.index.Row;
 import winnow.collector.index.past.PastLinks;
 import winnow.collector.reading.Viewpoint;
-import winnow.collector.search.Raises;
+import winnow.collector.search.SearchCalls;
 import winnow.model.IdSet;
 import winnow.model.Rank;
 import winnow.model.codec.Tag;
@@ -287,4 +287,22 @@ final class JudgeCalls {
       implements Request<Raises.Found> {}
 
   record Fallen(IdSet ids) {}
+
+  @RequestId(value = 0xa35f08d9e47c612bL, cost = Cost.PACED)
+  @Tag(5)
+  record GetSketches(int partition, Viewpoint view, IdSet ids)
+      implements Question, Request<Sketches> {}
+
+  @Tag(5)
+  record Sketches(List<SearchCalls.Sketch> rows) implements Answer {}
+
+  /** For {@link SupportChains}. The partition follows its own supports for {@code budget} rows. */
+  @RequestId(value = 0x47e9c03b8a15d6f2L, cost = Cost.PACED)
+  @Tag(6)
+  record GetChains(int partition, Viewpoint view, IdSet ids, int budget)
+      implements Question, Request<Chains> {}
+
+  /** Pairs of an object and what comes next: its support, the root, or an end. */
+  @Tag(6)
+  record Chains(long[] pairs) implements Answer {}
 }

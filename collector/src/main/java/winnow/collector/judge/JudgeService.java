@@ -20,7 +20,7 @@ import winnow.collector.index.trash.Drafts;
 import winnow.collector.reading.IndexClient;
 import winnow.collector.reading.Lens;
 import winnow.collector.reading.Reading;
-import winnow.collector.search.Raises;
+import winnow.collector.search.Sketcher;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
@@ -78,7 +78,12 @@ public final class JudgeService {
         JudgeCalls.FindRaises.class,
         partition,
         ask ->
-            Raises.find(copies.forOneSweep(), index.limits(), ask.view(), ask.ids(), ask.room()));
+            Raises.find(
+                new RowSource(replica, copies.forOneSweep(), index.limits(), ask.view(), 0),
+                ask.ids(),
+                ask.room()));
+    network.serve(JudgeCalls.GetSketches.class, partition, service::sketches);
+    network.serve(JudgeCalls.GetChains.class, partition, service::chains);
   }
 
   /**
@@ -324,6 +329,23 @@ public final class JudgeService {
         lowest.long2ObjectEntrySet().stream()
             .map(each -> new JudgeCalls.Resting(each.getLongKey(), each.getValue()))
             .toList());
+  }
+
+  /** Each round of a reseating reads only a few rows of a block, and the next comes back to it. */
+  private JudgeCalls.Sketches sketches(JudgeCalls.GetSketches request) {
+    var sketcher = new Sketcher(replica, index);
+    return new JudgeCalls.Sketches(
+        index
+            .searchCache()
+            .during(() -> sketcher.read(request.view(), request.ids(), new IdSet())));
+  }
+
+  private JudgeCalls.Chains chains(JudgeCalls.GetChains request) {
+    replica.counters().get("support_chains_followed").add(request.ids().size());
+    Reading reading = new Reading(replica, index, request.view());
+    return index
+        .searchCache()
+        .during(() -> SupportChains.read(reading, request, replica.partitions()));
   }
 
   private JudgeCalls.Fallen fallen(JudgeCalls.FindFallen request) {

@@ -3,7 +3,6 @@ package winnow.collector.judge;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import winnow.collector.search.Raises;
 import winnow.collector.search.SearchContext;
 import winnow.model.IdSet;
 import winnow.model.log.CollectorRecord.Lowered;
@@ -39,12 +38,14 @@ final class Reseating {
    */
   static IdSet run(SearchContext context, LineLog log, IdSet unseated, int room) {
     long beganMs = context.replica().loop().millis();
+    var source =
+        new RowSource(context.replica(), context.copies(), context.limits(), context.view(), 0);
     Reseating reseating = new Reseating(log);
     new Portions<>(
             context,
             portion(context.limits().followRows(), unseated.size()),
             HELPERS,
-            ids -> Raises.find(context.copies(), context.limits(), context.view(), ids, room),
+            ids -> Raises.find(source, ids, room),
             (to, ids) -> new JudgeCalls.FindRaises(to, context.view(), ids, room))
         .run(unseated, reseating::take);
     log.flush();

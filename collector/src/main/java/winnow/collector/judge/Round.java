@@ -94,11 +94,32 @@ final class Round {
       String node = copies.insistOn(() -> copies.choose(call.partition()));
       byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(call);
     }
-    byNode.forEach((node, own) -> send(node, own, true).whenDone(this::noteReply));
+    Map<String, Promise<?>> replies = new LinkedHashMap<>();
+    byNode.forEach((node, own) -> replies.put(node, send(node, own, true)));
+    replies.values().forEach(reply -> reply.whenDone(this::noteReply));
     if (!calls.isEmpty()) {
       hedgeLaggards();
     }
-    return Promise.awaitAll(calls.stream().map(Call::answer).toList());
+    List<Answer> answers = Promise.awaitAll(calls.stream().map(Call::answer).toList());
+    if (view.background()) {
+      replies.forEach(this::shunIfFarBehind);
+    }
+    return answers;
+  }
+
+  /** Paced questions would pile up at a node that others keep answering for. */
+  private void shunIfFarBehind(String node, Promise<?> reply) {
+    if (!reply.isDone()) {
+      replica
+          .loop()
+          .after(
+              timeoutMs / TIMEOUT_PARTS,
+              () -> {
+                if (!reply.isDone()) {
+                  copies.shun(node);
+                }
+              });
+    }
   }
 
   private void noteReply() {

@@ -30,7 +30,7 @@ public final class SearchCalls {
    * @param hidden whether the lens leaves it out
    * @param referrers the likeliest to lead to the root first
    */
-  record Sketch(
+  public record Sketch(
       long id,
       Anchor anchor,
       long used,
@@ -102,9 +102,6 @@ public final class SearchCalls {
    */
   public record Walker(
       long sweep, int owner, long run, long startedAt, long horizon, Rank ceiling, boolean claims) {
-    /** For the judge's reads, which heed no claims. */
-    static final Walker NOBODY = new Walker(0, 0, 0, 0, 0, Rank.BOTTOM, false);
-
     /** A coordinator does not wait for the one that it has taken over from. */
     boolean goesBefore(Walker other) {
       if (owner == other.owner && run != other.run) {

@@ -90,13 +90,8 @@ public record SearchContext(
 
   /** In a fiber: reads the objects' rows. */
   List<SearchCalls.Sketch> sketch(IdSet ids) {
-    return sketch(copies, view, walker(false), ids);
-  }
-
-  static List<SearchCalls.Sketch> sketch(
-      IndexClient copies, Viewpoint view, SearchCalls.Walker walker, IdSet ids) {
     return copies
-        .askEach(ids, view, (to, share) -> new SearchCalls.Read(to, view, walker, share))
+        .askEach(ids, view, (to, share) -> new SearchCalls.Read(to, view, walker(false), share))
         .stream()
         .flatMap(reply -> reply.rows().stream())
         .toList();

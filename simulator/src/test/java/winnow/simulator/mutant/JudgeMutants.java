@@ -29,7 +29,7 @@ final class JudgeMutants {
   private static final String REVIEW = "collector/limit/QuestionReview";
   private static final String ANCHOR = "collector/search/Anchor";
   private static final String RESEATING = "collector/judge/Reseating";
-  private static final String RAISES = "collector/search/Raises";
+  private static final String RAISES = "collector/judge/Raises";
   private static final String FALL = "collector/search/Fall";
   private static final String UNSEATED = "judge.ManyUnseatedStoriesTest";
   private static final String STORIES = "judge.JudgeStoriesTest";

@@ -1,21 +1,19 @@
-package winnow.collector.search;
+package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.index.Row;
-import winnow.collector.reading.IndexClient;
+import winnow.collector.judge.JudgeCalls.Chains;
+import winnow.collector.judge.JudgeCalls.GetChains;
 import winnow.collector.reading.Reading;
-import winnow.collector.reading.Viewpoint;
 import winnow.model.IdBits;
 import winnow.model.IdSet;
 import winnow.model.Ids;
 import winnow.model.Rank;
-import winnow.model.message.Cost;
-import winnow.model.message.Request;
-import winnow.model.message.RequestId;
 
 /**
  * Follows the supports of objects that have a build's rank, many at a time. One such object may
@@ -32,14 +30,6 @@ final class SupportChains {
   private static final long UNREAD = -2;
   private static final int ROWS_A_START = 16;
 
-  /** The partition goes on along its own supports, for up to {@code budget} more rows. */
-  @RequestId(value = 0x47e9c03b8a15d6f2L, cost = Cost.PACED)
-  record GetChains(int partition, Viewpoint view, IdSet ids, int budget)
-      implements Request<Chains> {}
-
-  /** Pairs of an object and what comes next: its support, the root, or an end. */
-  record Chains(long[] pairs) {}
-
   private final Long2LongOpenHashMap next = new Long2LongOpenHashMap();
 
   /**
@@ -47,7 +37,8 @@ final class SupportChains {
    *
    * @param proposed unseated objects, and the new support of each
    */
-  SupportChains(IndexClient copies, CollectorTuning limits, Viewpoint view, Long2LongMap proposed) {
+  SupportChains(RowSource source, Long2LongMap proposed) {
+    CollectorTuning limits = source.limits();
     next.defaultReturnValue(UNREAD);
     next.putAll(proposed);
     long mostRows = (long) ROWS_A_START * limits.followRows();
@@ -60,11 +51,11 @@ final class SupportChains {
         break;
       }
       LongArrayList above = new LongArrayList();
-      for (Chains links :
-          copies.askEach(
+      List<Chains> replies =
+          source.askEach(
               unread,
-              view,
-              (to, ids) -> new GetChains(to, view, ids, (int) (ahead * ids.size())))) {
+              (to, ids) -> new GetChains(to, source.view(), ids, (int) (ahead * ids.size())));
+      for (Chains links : replies) {
         for (int i = 0; i < links.pairs().length; i += 2) {
           next.putIfAbsent(links.pairs()[i], links.pairs()[i + 1]);
           above.add(links.pairs()[i + 1]);

@@ -1,4 +1,4 @@
-package winnow.collector.search;
+package winnow.collector.judge;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import winnow.collector.index.CollectorTuning;
-import winnow.collector.reading.IndexClient;
-import winnow.collector.reading.Viewpoint;
 import winnow.collector.search.SearchCalls.Sketch;
 import winnow.model.IdSet;
 import winnow.model.Ids;
@@ -31,15 +29,16 @@ import winnow.model.log.CollectorRecord.Lowered;
  * <p>Objects that have a build's rank may rest on each other, so with {@link SupportChains} one of
  * those needs only its own line, whatever rests on it.
  */
-public final class Raises {
+final class Raises {
   private static final int FIRST_REFERRERS = 2;
   private static final int WIDEN_BY = 8;
+  private static final int PARTITIONS_A_REQUEST = 64;
 
   /** What ends within so many levels, and has so few objects, is cheaper to raise than to prove. */
   private static final int SMALL = 2;
 
   /** The lines of one unseated object, its own first. They must take effect together. */
-  public record Raise(List<Lowered> lines, boolean keepsRank) {}
+  record Raise(List<Lowered> lines, boolean keepsRank) {}
 
   /**
    * What can be done for some objects.
@@ -47,7 +46,7 @@ public final class Raises {
    * @param seated those that turn out to have a sound support
    * @param rest those for which there was no room
    */
-  public record Found(List<Raise> raises, IdSet seated, IdSet rest) {}
+  record Found(List<Raise> raises, IdSet seated, IdSet rest) {}
 
   /** An unseated object on its way up. */
   private static final class Riser {
@@ -111,18 +110,16 @@ public final class Raises {
 
   private record Level(Lowered line, long[] referents) {}
 
-  private final IndexClient copies;
+  private final RowSource source;
   private final CollectorTuning limits;
-  private final Viewpoint view;
   private final int room;
   private final IdSet seated = new IdSet();
   private final IdSet rest = new IdSet();
 
-  private Raises(IndexClient copies, CollectorTuning limits, Viewpoint view, int room) {
+  private Raises(RowSource source, int room) {
     this.room = room;
-    this.copies = copies;
-    this.limits = limits;
-    this.view = view;
+    this.source = source;
+    limits = source.limits();
   }
 
   /**
@@ -130,9 +127,8 @@ public final class Raises {
    *
    * @param room how many references the objects of one raise may have
    */
-  public static Found find(
-      IndexClient copies, CollectorTuning limits, Viewpoint view, IdSet ids, int room) {
-    return new Raises(copies, limits, view, room).find(ids);
+  static Found find(RowSource source, IdSet ids, int room) {
+    return new Raises(source, room).find(ids);
   }
 
   private Found find(IdSet ids) {
@@ -166,7 +162,7 @@ public final class Raises {
     List<Riser> risers = 2 * large.size() >= all.size() ? all : large;
     Long2LongMap proposed = new Long2LongOpenHashMap();
     risers.forEach(riser -> proposed.put(riser.row.id(), riser.support));
-    SupportChains chains = new SupportChains(copies, limits, view, proposed);
+    SupportChains chains = new SupportChains(source, proposed);
     for (Riser riser : risers) {
       if (chains.holds(riser.row.id())) {
         riser.keepRank();
@@ -278,7 +274,7 @@ public final class Raises {
         row.id() == riser.support
             || !row.allReferents()
             || riser.room < 0
-            || line.rank().major() >= view.lens().asOf();
+            || line.rank().major() >= source.view().lens().asOf();
     if (row.referents().length > 0) {
       riser.next.add(new Level(line, row.referents()));
     }
@@ -302,6 +298,16 @@ public final class Raises {
   }
 
   private List<Sketch> read(IdSet ids) {
-    return SearchContext.sketch(copies, view, SearchCalls.Walker.NOBODY, ids);
+    List<Sketch> rows = new ArrayList<>();
+    // With few partitions, few nodes share the rows of a round, and each sends them in one reply.
+    int most =
+        limits.followRows() * Math.ceilDiv(source.replica().partitions(), PARTITIONS_A_REQUEST);
+    for (IdSet unread = ids.copy(); !unread.isEmpty(); ) {
+      List<JudgeCalls.Sketches> replies =
+          source.askEach(
+              unread.take(most), (to, some) -> new JudgeCalls.GetSketches(to, source.view(), some));
+      replies.forEach(reply -> rows.addAll(reply.rows()));
+    }
+    return rows;
   }
 }
