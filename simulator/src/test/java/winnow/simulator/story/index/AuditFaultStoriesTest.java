@@ -68,6 +68,14 @@ class AuditFaultStoriesTest {
     assertThat(findings.examples()).isEmpty();
   }
 
+  /**
+   * Whichever collector answers first runs the audit, and its restart would end it. So it swaps
+   * names with collector-1, which is never the victim.
+   */
+  private static String withoutTheAuditor(String node, String auditor) {
+    return node.equals(auditor) ? "collector-1" : node.equals("collector-1") ? auditor : node;
+  }
+
   private void restartAt(String call, int nth, Predicate<String> isVictim) {
     story
         .world
@@ -78,7 +86,7 @@ class AuditFaultStoriesTest {
                 markers.add(keep.marker());
               }
               if (message.reply() == null
-                  && isVictim.test(message.to())
+                  && isVictim.test(withoutTheAuditor(message.to(), message.from()))
                   && RequestNames.is("Calls$" + call, message.request())
                   && ++asked == nth) {
                 Node node = story.fleet.node(message.to());
