@@ -18,6 +18,7 @@ They are in `./winnow status --json` and `/metrics`, for each node.
 | `paths_found_by_samples` | Live paths that were too long for the judge to hold, and that it read in pieces |
 | `candidates_kept`, `candidates_parked` | Candidates found alive or left to another turn; each time that one waited for an older walk |
 | `ranks_lowered` | Lines of `Rerank` records, and of the judge's searches for large commits |
+| `falls_searched`, `objects_reseated`, `ranks_raised`, `support_chains_followed` | [Falls](falls-and-raises.md); objects that got a support without a climb; those of them that moved up; objects from which supports were followed |
 | `sweeps_executed`, `objects_swept`, `objects_spared` | Sweeps that reclaimed something, what they reclaimed, and what they condemned and let go |
 | `sweeps_early`, `sweeps_adopted`, `early_wasted_ms` | Sets that were closed inside their window; sets that were taken over from another coordinator; time spent on early sweeps that came to nothing |
 | `sweeps_thorough`, `sweeps_blocked`, `sweeps_retried` | Thorough sweeps; sweeps that met another's set; sweeps that got no answer |

@@ -21,7 +21,7 @@ None of the rejected options was built.
 - It enters an object that has a support only from that support, and gives a new one only to an object that has none on the walking copy.
 - The judge logs these between two commits, as lines that keep the rank. So all copies get the same, also one that is away or runs 0.5.0 again. First it checks that the parent still refers to the object and has no mark.
 - The flood goes on below an object only when its support is logged. So the logged supports always hang from the root, and may replace those that another copy had from the build.
-- Commits go on meanwhile. The judge never lets one object of the build's rank rest on another, so it cannot undo that order. A flood ends if another judge has given a verdict, since that one may have run its own.
+- Commits go on meanwhile. Only [a reseating](falls-and-raises.md) lets one object of the build's rank rest on another, which could undo that order, so it ends the flood. So does another judge's verdict, since that one may have run its own.
 
 **A wrong guess.** The first plan walked on at once, and logged a level later. A parent could then be detached before its line, and linked again with the support that another copy had, below its own child.
 

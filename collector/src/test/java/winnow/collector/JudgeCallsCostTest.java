@@ -61,6 +61,24 @@ class JudgeCallsCostTest {
     assertThat(apart).isBetween(1L, 5 * together);
   }
 
+  @Test
+  void aLongLiveChainAmongThemWastesNoFall() {
+    long folder = child(ROOT);
+    documents(folder, COUNT, PARTS, false);
+    Scene.Edit chain = scene.edit();
+    long[] links = LongStream.generate(scene::farId).limit(2_000).toArray();
+    chain.link(folder, links[0]).link(links[links.length - 1]);
+    for (int i = 1; i < links.length; i++) {
+      chain.link(links[i - 1], links[i]);
+    }
+    chain.commit();
+    scene.edit().link(child(child(ROOT)), links[0]).commit();
+
+    callsToJudge(() -> scene.edit().unlink(ROOT, folder).commit());
+
+    assertThat(scene.counter("falls_searched")).isOne();
+  }
+
   /** Each is a chain that is too long to raise, and its entry is cheap to lower. */
   @Test
   void liveDocumentsThatRestOnAnArchiveAreNotRead() {

@@ -40,13 +40,16 @@ final class Fall {
   }
 
   private boolean decide(Along along, IdSet from, long mostRows) {
-    Followed down = run(DistributedWalk.downTheSupports(context, along, from, mostRows));
+    DistributedWalk descent = DistributedWalk.downTheSupports(context, along, from, mostRows);
+    Followed down = run(descent);
     IdSet dead = down.visited();
     IdSet outside = down.aside().without(dead).without(findings.members);
     if (!outside.isEmpty()) {
       IdSet fence = dead.copy();
       fence.addAll(outside);
-      DistributedWalk rescue = DistributedWalk.within(context, outside, fence);
+      // If this is cut short, all is lost. It may have to go up the first flood's way and down again.
+      long mostHops = 2 * descent.depth() + context.limits().spreading().roundTrips();
+      DistributedWalk rescue = DistributedWalk.within(context, outside, fence, mostHops);
       Followed reached = run(rescue);
       if (rescue.wasCutShort()) {
         return false;

@@ -73,6 +73,9 @@ public final class DistributedWalk {
   /** For a flood that only workers run: it is cut short after about so many rows. */
   private long mostRows = Long.MAX_VALUE;
 
+  /** And after so many hops, if it is narrow. */
+  private long mostHops;
+
   private boolean cutShort;
   private boolean surveys;
   private Plan plan;
@@ -141,12 +144,15 @@ public final class DistributedWalk {
       SearchContext context, Along along, IdSet from, long mostRows) {
     var flood = new DistributedWalk(context, along, from, new IdSet(), 0, new ScanPermit(), false);
     flood.mostRows = mostRows;
+    flood.mostHops = context.limits().spreading().roundTrips();
     return flood;
   }
 
   /** In a fiber: a flood along {@link Along#FENCED}. The fence must include its starts. */
-  public static DistributedWalk within(SearchContext context, IdSet from, IdSet fence) {
-    return new DistributedWalk(context, Along.FENCED, from, fence, 0, new ScanPermit(), false);
+  public static DistributedWalk within(SearchContext context, IdSet from, IdSet fence, long mostHops) {
+    var flood = new DistributedWalk(context, Along.FENCED, from, fence, 0, new ScanPermit(), false);
+    flood.mostHops = mostHops;
+    return flood;
   }
 
   /** Whether one of those two has left something out. Neither can jump, so a long chain does it. */
@@ -324,7 +330,7 @@ public final class DistributedWalk {
   private boolean hasGoneTooFar(List<Report> reports) {
     return !reports.stream().allMatch(Report::idle)
         && (reports.stream().mapToLong(Report::visited).sum() > mostRows
-            || (depth > context.limits().spreading().roundTrips() && isNarrow(reports)));
+            || (depth > mostHops && isNarrow(reports)));
   }
 
   private void jumpAlongChains(List<Report> reports) {
