@@ -77,7 +77,7 @@ The target was 60 s for 50 million objects. One machine had shown none of this.
 | --- | --- | --- | --- |
 | The pass, and the climb over 519,000 folders | 23 | Small batches between all workers: about one for every four rows | The same |
 | A flood that found nothing, and a check of the border | 20 | Each reads nearly every block once | Gone |
-| The first flood | 29 | Most machines were done after 12 s. Two that took over slow ones' partitions had twice the rows | It no longer enters the live chains |
+| The first flood | 29 | Most machines were done after 12 s. Two had far more rows, as we read it because slow ones were avoided | It no longer enters the live chains |
 | The second flood | 21 | About 22 levels | Gone for this shape |
 | Pieces, and a sample | 12 | The judge's one core, and the log | The same |
 | Reseating | 122 | Three turns of about 40 rounds. In 5 s the median machine worked for 30 ms, and one or two for 3 to 5 s, on as many rows. Every round waited for those | One turn, with fewer rounds, which are hedged and keep their blocks |

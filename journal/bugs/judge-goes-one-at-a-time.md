@@ -10,6 +10,9 @@
 
 **Cause,** by the tester's reading. `Confirm` decides objects in batches, and gives up past about 16 rows for each. The rest are climbed from one at a time, with a round trip for each link. And a commit with over 2,048 orphans is judged by itself, but is too small for its walk to spread.
 
-**Open.** No fix was built. All undecided objects could be decided together, by one flood up from them and one down from where that ends.
+**Fix.** The workers find the dead among all unseated objects together, and the living move up in rank without a climb. [Falls and raises](../falls-and-raises.md) has the options that lost, the wrong guesses and the figures.
+The pictures now take 1.9 s and 5,672 calls, and the documents 2,328 calls. For the third shape, a pass now takes a run of such commits.
 
-**Tests.** Three of `JudgeCallsCostTest` are expected to fail.
+**Cost.** A verdict has a new field, so raises begin only once an upgrade is finalized. A reseating makes a mend of supports begin again.
+
+**Tests.** The three cases of `JudgeCallsCostTest` were expected to fail, and now take 153, 122 and 105 calls. `ManyUnseatedStoriesTest` checks that the verdicts stay exact.

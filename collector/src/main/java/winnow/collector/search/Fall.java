@@ -47,7 +47,8 @@ final class Fall {
     if (!outside.isEmpty()) {
       IdSet fence = dead.copy();
       fence.addAll(outside);
-      // If this is cut short, all is lost. It may have to go up the first flood's way and down again.
+      // If this is cut short, all is lost. It may have to go up the first flood's way and down
+      // again.
       long mostHops = 2 * descent.depth() + context.limits().spreading().roundTrips();
       DistributedWalk rescue = DistributedWalk.within(context, outside, fence, mostHops);
       Followed reached = run(rescue);

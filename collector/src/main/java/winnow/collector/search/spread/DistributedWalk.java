@@ -149,7 +149,8 @@ public final class DistributedWalk {
   }
 
   /** In a fiber: a flood along {@link Along#FENCED}. The fence must include its starts. */
-  public static DistributedWalk within(SearchContext context, IdSet from, IdSet fence, long mostHops) {
+  public static DistributedWalk within(
+      SearchContext context, IdSet from, IdSet fence, long mostHops) {
     var flood = new DistributedWalk(context, Along.FENCED, from, fence, 0, new ScanPermit(), false);
     flood.mostHops = mostHops;
     return flood;
