@@ -152,6 +152,11 @@ public interface Replica {
   <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice);
 
   /**
+   * Whether slices for {@link #paceDisk} should be large and quick, whatever that costs commits.
+   */
+  boolean shouldHurry(long overdueMs);
+
+  /**
    * In a fiber: runs work that rewrites much of the table, and ends with a compaction. The copies
    * on a node take turns at it, which bounds the extra disk space and the delay to commits.
    */

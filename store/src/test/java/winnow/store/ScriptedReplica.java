@@ -264,6 +264,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   }
 
   @Override
+  public boolean shouldHurry(long overdueMs) {
+    return false;
+  }
+
+  @Override
   public void rewriteAlone(Runnable rewrite) {
     rewrite.run();
   }

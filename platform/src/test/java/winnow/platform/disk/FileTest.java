@@ -37,6 +37,19 @@ class FileTest extends Stored {
   }
 
   @Test
+  void aGentleWriteOfManyPiecesReadsBackWhole() {
+    byte[] bytes = new byte[1_000_000];
+    new Random(1).nextBytes(bytes);
+    try (DataFile file = disk.openFile("segment")) {
+      file.writeGently(4_099, ByteBuffer.wrap(bytes, 7, 800_000));
+
+      assertThat(file.size()).isEqualTo(804_099);
+      assertThat(file.read(0, 4_099)).containsOnly(0);
+      assertThat(file.read(4_099, 800_000)).isEqualTo(Arrays.copyOfRange(bytes, 7, 800_007));
+    }
+  }
+
+  @Test
   void aFolderThatCannotHaveHolesIsRefusedInPlainWords() throws IOException {
     Holes.require(folder);
     assertThat(folder.resolve(Holes.PROBE)).doesNotExist();

@@ -73,6 +73,10 @@ public final class Pacer {
   private final Queues loopQueues;
   private final Queues diskQueues;
   private final Turns idleTurns;
+
+  /** Apart, so that the rests of work that yields do not delay it. */
+  private final Turns briefDiskTurns;
+
   private final CommitHarm harm = new CommitHarm();
   private double spareLoop = 1;
   private double spareDiskQueues = MOST_DISK_QUEUES;
@@ -102,6 +106,7 @@ public final class Pacer {
     Supplier<Turns> onDisk = () -> new Turns(loop, loop::nanos, counters, "background_disk");
     loopQueues = new Queues(onLoop.get(), onLoop.get());
     idleTurns = onLoop.get();
+    briefDiskTurns = onDisk.get();
     diskQueues = new Queues(onDisk.get(), onDisk.get());
   }
 
@@ -132,7 +137,11 @@ public final class Pacer {
 
   private long takeWorkedNanos() {
     long before = workedNanos;
-    workedNanos = loopQueues.workedNanos() + diskQueues.workedNanos() + idleTurns.workedNanos();
+    workedNanos =
+        loopQueues.workedNanos()
+            + diskQueues.workedNanos()
+            + idleTurns.workedNanos()
+            + briefDiskTurns.workedNanos();
     return workedNanos - before;
   }
 
@@ -166,12 +175,18 @@ public final class Pacer {
    */
   public <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice) {
     Promise<Boolean> ended = new Promise<>();
-    diskQueues.of(overdueMs).await(() -> diskShare(overdueMs, work), 0, ended);
+    Turns turns = work == DiskWork.BRIEF ? briefDiskTurns : diskQueues.of(overdueMs);
+    turns.await(() -> diskShare(overdueMs, work), 0, ended);
     try {
       return slice.get();
     } finally {
       ended.complete(true);
     }
+  }
+
+  /** Whether work on the disk should go for speed, since it is late or nobody can be harmed. */
+  public boolean shouldHurry(long overdueMs) {
+    return diskFilling || isIdle() || overdueMs >= DISK_HURRIES_AT_MS;
   }
 
   /** Whether there have been no commits or reads lately, which background work could delay. */

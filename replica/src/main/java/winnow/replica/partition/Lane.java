@@ -195,12 +195,12 @@ public final class Lane<S> {
 
   /** In a fiber of the copy. If the copy is stopped meanwhile, its turn is over. */
   void rewriteAlone(LocalReplica<S> replica, Runnable rewrite) {
-    rewriteTurns.run(this, replica, rewrite);
+    rewriteTurns.run(loop, replica, pacer::isIdle, rewrite);
   }
 
   /** The fibers of a stopped copy never go on, so they cannot give back what they hold. */
   void forget(LocalReplica<S> replica) {
-    rewriteTurns.end(this, replica);
+    rewriteTurns.end(loop, replica);
   }
 
   long unsavedLimit() {

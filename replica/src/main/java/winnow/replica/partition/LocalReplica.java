@@ -51,7 +51,8 @@ import winnow.runtime.Unavailable;
  * <p>It answers requests only after it has caught up with the log, and is not {@link
  * BackfillingGeneration}. Only a forced recovery may read it sooner: see {@link HistoryGuard}.
  */
-public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Parts {
+public final class LocalReplica<S>
+    implements Replica, Saver.Source, Applier.Parts, RewriteTurns.Copy {
   private static final long CHECKPOINT_LEASE_MS = 60_000;
 
   /** A share's changes take five to ten times its size, and more if they are far apart. */
@@ -171,7 +172,8 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
     readingAhead.complete(true);
   }
 
-  boolean isStopped() {
+  @Override
+  public boolean isStopped() {
     return stopped.isDone();
   }
 
@@ -569,6 +571,11 @@ public final class LocalReplica<S> implements Replica, Saver.Source, Applier.Par
   @Override
   public <T> T paceDisk(long overdueMs, DiskWork work, Supplier<T> slice) {
     return lane.pacer().paceDisk(overdueMs, work, slice);
+  }
+
+  @Override
+  public boolean shouldHurry(long overdueMs) {
+    return lane.pacer().shouldHurry(overdueMs);
   }
 
   @Override

@@ -2,6 +2,8 @@ package winnow.replica.partition;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import winnow.runtime.Loop;
 
 /**
  * Decides which of a node's copies may be rewriting their tables. Thread-safe.
@@ -16,12 +18,20 @@ public final class RewriteTurns {
 
   private static final long POLL_MS = 50;
 
-  private final Map<Lane<?>, LocalReplica<?>> rewriting = new HashMap<>();
+  /** A copy that wants to rewrite. It is asked only on its own lane. */
+  interface Copy {
+    Loop loop();
+
+    boolean isStopped();
+  }
+
+  /** By the loop of each lane. */
+  private final Map<Loop, Copy> rewriting = new HashMap<>();
 
   /** In a fiber of the copy. */
-  void run(Lane<?> lane, LocalReplica<?> copy, Runnable rewrite) {
-    long yieldsUntilMs = copy.loop().millis() + LONGEST_YIELD_MS;
-    while (!tryTake(lane, copy, copy.loop().millis() < yieldsUntilMs && !lane.pacer().isIdle())) {
+  void run(Loop lane, Copy copy, BooleanSupplier isIdle, Runnable rewrite) {
+    long yieldsUntilMs = lane.millis() + LONGEST_YIELD_MS;
+    while (!tryTake(lane, copy, lane.millis() < yieldsUntilMs && !isIdle.getAsBoolean())) {
       copy.loop().sleep(POLL_MS);
     }
     try {
@@ -32,11 +42,11 @@ public final class RewriteTurns {
   }
 
   /** Does nothing unless the copy has its lane's turn. */
-  synchronized void end(Lane<?> lane, LocalReplica<?> copy) {
+  synchronized void end(Loop lane, Copy copy) {
     rewriting.remove(lane, copy);
   }
 
-  private synchronized boolean tryTake(Lane<?> lane, LocalReplica<?> copy, boolean yields) {
+  private synchronized boolean tryTake(Loop lane, Copy copy, boolean yields) {
     boolean mayTry = !copy.isStopped() && (rewriting.isEmpty() || !yields);
     return mayTry && rewriting.putIfAbsent(lane, copy) == null;
   }

@@ -243,6 +243,37 @@ class PacerTest {
   }
 
   @Test
+  void briefWorkDoesNotWaitForTheRestsOfWorkThatYields() {
+    tick(40, SLOW_MICROS, false);
+    loop.repeat(
+        0,
+        () ->
+            pacer.paceDisk(
+                0,
+                DiskWork.AWAITED,
+                () -> {
+                  loop.sleep(20);
+                  return true;
+                }));
+    world.runFor(30);
+
+    long askedMs = loop.millis();
+    long beganMs = world.call(loop, () -> pacer.paceDisk(0, DiskWork.BRIEF, loop::millis));
+
+    assertThat(beganMs - askedMs).isLessThan(20);
+  }
+
+  @Test
+  void workHurriesOnceItIsAMinuteLateOrNobodyCommits() {
+    tick(20, SLOW_MICROS, false);
+    assertThat(pacer.shouldHurry(59_000)).isFalse();
+    assertThat(pacer.shouldHurry(60_000)).isTrue();
+
+    tick(20, 0, false);
+    assertThat(pacer.shouldHurry(-600_000)).isTrue();
+  }
+
+  @Test
   void awaitedWorkBearsARiseByHalfWhichRoutineWorkDoesNot() {
     tick(600, 6_000, false);
     tickAtWork(30, 9_000);

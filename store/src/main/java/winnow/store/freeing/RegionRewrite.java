@@ -46,6 +46,9 @@ final class RegionRewrite {
    */
   private static final int BYTES_A_MOVE = 512 << 10;
 
+  /** Where each wait for the disk is long, small moves could not keep the ten minutes. */
+  private static final int BYTES_A_HURRIED_MOVE = 4 << 20;
+
   private static final int REGIONS_A_MOVE = 16;
   private static final int FILES_A_DELETE = 48;
   private static final byte[] MARK_KEY = Keys.of(Kinds.MARKED);
@@ -211,7 +214,8 @@ final class RegionRewrite {
     if (repack.movedBytes() > 0) {
       gathered.add(repack);
       gatheredBytes += repack.movedBytes();
-      if (gatheredBytes >= BYTES_A_MOVE || gathered.size() == REGIONS_A_MOVE) {
+      int enough = replica.shouldHurry(overdueMs()) ? BYTES_A_HURRIED_MOVE : BYTES_A_MOVE;
+      if (gatheredBytes >= enough || gathered.size() == REGIONS_A_MOVE) {
         moveGathered();
       }
     } else if (repack.after().liveBytes() < repack.before().liveBytes()) {
@@ -250,7 +254,10 @@ final class RegionRewrite {
       }
       return;
     }
-    List<Repack> unreadable = segments.call(files -> Repack.move(repacks, files));
+    boolean hurries = replica.shouldHurry(overdueMs());
+    List<Repack> unreadable =
+        segments.call(
+            files -> Repack.move(repacks, files, hurries ? files::write : files::writeGently));
     for (Repack repack : repacks) {
       if (unreadable.contains(repack)) {
         contents.damage().checkAll("the cleaner could not read bodies that it was to move");

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import winnow.store.segments.Ranges;
@@ -140,7 +141,7 @@ final class Repack {
    * <p>It writes only to pages that were free, so each region as it was stays readable. A body
    * keeps its checksum when it moves, so no move can make damage pass for sound.
    */
-  static List<Repack> move(List<Repack> repacks, SegmentFiles files) {
+  static List<Repack> move(List<Repack> repacks, SegmentFiles files, Consumer<List<Span>> write) {
     Map<Long, List<Span>> byFile = new TreeMap<>();
     List<Repack> unreadable = new ArrayList<>();
     for (Repack repack : repacks) {
@@ -148,7 +149,7 @@ final class Repack {
         unreadable.add(repack);
       }
     }
-    byFile.values().forEach(files::writeGently);
+    byFile.values().forEach(write);
     return unreadable;
   }
 
