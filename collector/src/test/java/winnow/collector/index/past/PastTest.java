@@ -331,6 +331,8 @@ class PastTest {
       }
       assertThat(List.of(past.epochEnd(), copy.epochEnd()))
           .allMatch(end -> end >= endOfEveryEpoch(past) && end >= endOfEveryEpoch(copy));
+      // Commits this small are charged alike, however their pages are cut.
+      assertThat(mayBorrow || past.epochEnd() == copy.epochEnd()).isTrue();
     }
 
     private long endOfEveryEpoch(Past listing) {
