@@ -38,8 +38,8 @@ class WideListsTest {
 
     assertEverySnapshotReads();
     assertThat(stores.counter("store_lists_loaded"))
-        .as("some scans, and then one load")
-        .isBetween(1L, 17L);
+        .as("16 scans, and then one load")
+        .isEqualTo(17);
     assertThat(tableBytes()).isLessThan(6 * wholeBytes);
   }
 
