@@ -52,6 +52,20 @@ class JudgeHistoriesTest {
     runEach(3);
   }
 
+  @Test
+  void aloneAndInRuns() {
+    for (int seed = FIRST; seed < FIRST + HISTORIES; seed++) {
+      try {
+        new History(seed, 3, 3).withRuns().run();
+        if (seed < FIRST + HISTORIES / 3) {
+          new History(seed, 3, 3).withRuns().runBetweenBuilds();
+        }
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("history " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
   /**
    * A judge that is seconds behind reads through entries. On so many partitions it also gets
    * neighbours.
@@ -123,6 +137,11 @@ class JudgeHistoriesTest {
               seed, new Layout(3, 0, 1, 2, 1, partitions, graceMs, tuning(batchRows, epochBytes)));
       story.world.tune(batchRows > 3 ? JudgeTuning.STANDARD : JudgeTuning.WITHOUT_RUNS);
       backLinks = dice.oneOf(0.0, 0.3, 1.0);
+    }
+
+    History withRuns() {
+      story.world.tune(JudgeTuning.STANDARD);
+      return this;
     }
 
     void run() {
