@@ -35,17 +35,36 @@ class AuditFaultStoriesTest {
     "store-2, Offer, 1",
   })
   void aRestartCostsOnlyThatNodesPiece(String name, String call, int nth) {
+    plantAndRestartAt(call, nth, name);
+
+    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
+
+    assertThat(asked).isGreaterThanOrEqualTo(nth);
+    assertThat(markers).containsExactly(findings.tid());
+    assertExact(findings);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SumIndex, 3", "GetRanks, 1"})
+  void aRestartOfTheAuditorBeginsItAgain(String call, int nth) {
+    plantAndRestartAt(call, nth, "collector-1");
+
+    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
+
+    assertThat(markers).hasSize(2).contains(findings.tid());
+    assertExact(findings);
+  }
+
+  private void plantAndRestartAt(String call, int nth, String name) {
     story.treeWithParentPointers(30_000, 30);
     long[] orphans = story.treeWithParentPointers(100, 3);
     story.order(new Order.Pause("to keep the orphans"));
     story.runUntilFloorPasses(story.unlink(ROOT, orphans[0]));
     story.fleet.dismissOracle();
     restartAt(call, nth, name::equals);
+  }
 
-    AuditCalls.Findings findings = story.ask(story.client::unjudgedAudit);
-
-    assertThat(asked).isGreaterThanOrEqualTo(nth);
-    assertThat(markers).containsExactly(findings.tid());
+  private static void assertExact(AuditCalls.Findings findings) {
     assertThat(findings.examples()).isEmpty();
     assertThat(findings.reachable()).isEqualTo(30_001);
     assertThat(findings.objects()).isEqualTo(30_101);
@@ -70,7 +89,7 @@ class AuditFaultStoriesTest {
 
   /**
    * Whichever collector answers first runs the audit, and its restart would end it. So it swaps
-   * names with collector-1, which is never the victim.
+   * names with collector-1, and is the victim only under that name.
    */
   private static String withoutTheAuditor(String node, String auditor) {
     return node.equals(auditor) ? "collector-1" : node.equals("collector-1") ? auditor : node;
