@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,6 +59,9 @@ class FormatsTest {
   /** Its question goes through a rebuild, and the ledger has no record of its orphans. */
   private final boolean pausesForItsQuestion;
 
+  /** It has called keep, which lasts 10 minutes on a small disk. */
+  private final boolean keptItsOrphan;
+
   private final Map<Long, StoredObject> expected;
 
   FormatsTest(Path zip) throws IOException {
@@ -66,6 +70,7 @@ class FormatsTest {
     knowsAges = !zip.getFileName().toString().startsWith("0.1.0");
     keepsQuestions = knowsAges && !zip.endsWith("fd991a4.zip");
     pausesForItsQuestion = zip.endsWith("0.2.0.zip");
+    keptItsOrphan = !zip.getFileName().toString().matches("(0\\.[1-4]\\.|fd991a4).*");
     expected = objectsOf(dir);
   }
 
@@ -122,9 +127,8 @@ class FormatsTest {
       client.operator().releaseHold(Fixture.HOLD);
       pauses.forEach(pause -> client.operator().resume(pause.getId()));
       questions.forEach(client.operator()::approveSweep);
-      // Newer fixtures have called keep for it, which lasts 10 minutes on a small disk.
       Time.await(
-          Time.PROMISE.multipliedBy(2),
+          keptItsOrphan ? Time.PROMISE.multipliedBy(2) : Duration.ofMinutes(2),
           () -> "the orphan is still there",
           () -> client.read(ORPHAN).getState() == State.RECLAIMED);
     } finally {
