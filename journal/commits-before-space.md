@@ -64,6 +64,7 @@ The host spoiled the one run of the old code, so the comparison is with the earl
 
 As first built, moves were always small and gentle. An independent tester (a model) gave every sync a delay of 30 ms: 30 s after the window, 8% of a burst was erased, where 0.5.0 had 73%. Lateness lifted the rests, but not the number of waits.
 So work that is a minute late, or on an idle cluster or a filling disk, moves 4 MiB at once as before. On such a disk a plan under load still does far less in its window than it did.
+With syncs of 80 ms and 1 GB, the burst was then erased between 135 and 163 s after the window, in one run. 0.5.0 took 159 s, and the first build still had 74% of it after 424 s.
 Brief turns also waited behind the rests of awaited ones, and now have their own queue. Both changes came after the runs above.
 
 ## What stands in the way
