@@ -105,4 +105,4 @@ It catches seven mutants: no second flood, no check of the rescued, no border, a
 - A commit with up to 256 tops has each searched by itself, so that each has its own count.
 - Before an upgrade is finalized nothing is raised, and shared pictures are climbed from as in 0.5.0.
 - A fall's workers keep every reference that they have sent, and the judge holds the entered set several times. Neither is charged to a budget. See the attempt above.
-- Many live subtrees that are too large to raise, below long chains, are still climbed from one at a time, unless a build has ranked them and they rested on the dead.
+- Many live subtrees that are too large to raise, below long chains, are still climbed from one at a time, unless a build has ranked them and they rested on the dead. `JudgeCallsCostTest.evenIfEachHasTooManyPartsToBeRaised` is expected to fail.

@@ -6,6 +6,7 @@ import static winnow.model.Ids.ROOT;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import winnow.collector.index.CollectorTuning;
 import winnow.model.log.Notice;
 
@@ -29,12 +30,18 @@ class JudgeCallsCostTest {
 
   @Test
   void picturesThatRestOnLivePagesCostAnArchiveFewCalls() {
-    assertThat(callsForAnArchive(false)).isBetween(1L, 2L * COUNT);
+    assertThat(callsForAnArchive(false, 0)).isBetween(1L, 2L * COUNT);
   }
 
   @Test
   void soDoThoseThatRestOnTheArchive() {
-    assertThat(callsForAnArchive(true)).isBetween(1L, 2L * COUNT);
+    assertThat(callsForAnArchive(true, 0)).isBetween(1L, 2L * COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/falls-and-raises.md", withExceptions = AssertionError.class)
+  void evenIfEachHasTooManyPartsToBeRaised() {
+    assertThat(callsForAnArchive(true, 150)).isBetween(1L, 2L * COUNT);
   }
 
   @Test
@@ -101,7 +108,7 @@ class JudgeCallsCostTest {
   }
 
   /** An object rests on the referrer with which it was created. */
-  private long callsForAnArchive(boolean holdsTheSupports) {
+  private long callsForAnArchive(boolean holdsTheSupports, int partsOfAPicture) {
     long archive = child(ROOT);
     long site = child(ROOT);
     long[] pictures = LongStream.generate(scene::nearId).limit(COUNT).toArray();
@@ -115,7 +122,10 @@ class JudgeCallsCostTest {
         newer = revision;
       }
       pages.link(newer, picture);
-      (holdsTheSupports ? articles : pages).link(picture);
+      Scene.Edit creating = (holdsTheSupports ? articles : pages).link(picture);
+      for (long part : LongStream.generate(scene::nearId).limit(partsOfAPicture).toArray()) {
+        creating.link(picture, part).link(part);
+      }
     }
     (holdsTheSupports ? articles : pages).commit();
     (holdsTheSupports ? pages : articles).commit();
