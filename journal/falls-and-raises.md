@@ -104,5 +104,5 @@ It catches seven mutants: no second flood, no check of the rescued, no border, a
 - A fall is not adopted by the next attempt, since it depends on supports that the last one may have changed. A judge that dies costs its whole time again.
 - A commit with up to 256 tops has each searched by itself, so that each has its own count.
 - Before an upgrade is finalized nothing is raised, and shared pictures are climbed from as in 0.5.0.
-- A fall's workers keep every reference that they have sent, and the judge holds the entered set several times. Neither is charged to a budget. See the attempt above.
+- A fall is cut short once a node's workers hold a quarter of its heap, and climbs take over in the end. That has not been run at a size where it binds. The judge holds the entered set several times, which nothing bounds.
 - Many live subtrees that are too large to raise, below long chains, are still climbed from one at a time, unless a build has ranked them and they rested on the dead. `JudgeCallsCostTest.evenIfEachHasTooManyPartsToBeRaised` is expected to fail.

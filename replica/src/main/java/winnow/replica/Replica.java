@@ -13,6 +13,7 @@ import winnow.replica.pacing.DiskWork;
 import winnow.replica.pacing.Stagger;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
+import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.Loop;
 import winnow.runtime.Network;
@@ -46,6 +47,9 @@ public interface Replica {
   Cluster cluster();
 
   Counters counters();
+
+  /** The node's, which all its copies share. */
+  Heap heap();
 
   /** As {@link winnow.runtime.Host#tuning}. */
   <T extends Record> T tuning(T standard);

@@ -32,6 +32,7 @@ import winnow.replica.Rows;
 import winnow.replica.pacing.DiskWork;
 import winnow.runtime.Counters;
 import winnow.runtime.Disk;
+import winnow.runtime.Heap;
 import winnow.runtime.Host;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
@@ -362,6 +363,11 @@ final class ScriptedReplica implements Replica, Rows, Reclaimed, Cluster {
   @Override
   public <T extends Record> T tuning(T standard) {
     return host.tuning(standard);
+  }
+
+  @Override
+  public Heap heap() {
+    return host.heap();
   }
 
   @Override

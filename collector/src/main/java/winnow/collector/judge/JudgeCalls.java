@@ -288,9 +288,10 @@ final class JudgeCalls {
 
   record Fallen(IdSet ids) {}
 
+  /** Each lists at most so many referrers, and no referents if it has more than so many. */
   @RequestId(value = 0xa35f08d9e47c612bL, cost = Cost.PACED)
   @Tag(5)
-  record GetSketches(int partition, Viewpoint view, IdSet ids)
+  record GetSketches(int partition, Viewpoint view, IdSet ids, int referrers, int referents)
       implements Question, Request<Sketches> {}
 
   @Tag(5)

@@ -334,10 +334,10 @@ public final class JudgeService {
   /** Each round of a reseating reads only a few rows of a block, and the next comes back to it. */
   private JudgeCalls.Sketches sketches(JudgeCalls.GetSketches request) {
     var sketcher = new Sketcher(replica, index);
+    var rows =
+        index.searchCache().during(() -> sketcher.read(request.view(), request.ids(), new IdSet()));
     return new JudgeCalls.Sketches(
-        index
-            .searchCache()
-            .during(() -> sketcher.read(request.view(), request.ids(), new IdSet())));
+        rows.stream().map(row -> row.cutTo(request.referrers(), request.referents())).toList());
   }
 
   private JudgeCalls.Chains chains(JudgeCalls.GetChains request) {

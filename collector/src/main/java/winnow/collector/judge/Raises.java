@@ -131,8 +131,14 @@ final class Raises {
     return new Raises(source, room).find(ids);
   }
 
-  private Found find(IdSet ids) {
-    List<Riser> all = read(ids).stream().filter(Raises::isShown).map(Riser::new).toList();
+  private Found find(IdSet asked) {
+    rest.addAll(asked);
+    IdSet ids = rest.take(scaled(2L * limits.followRows()));
+    List<Riser> all =
+        read(ids, Integer.MAX_VALUE, Integer.MAX_VALUE).stream()
+            .filter(Raises::isShown)
+            .map(Riser::new)
+            .toList();
     chooseSupports(all);
     all = all.stream().filter(Riser::hasSupport).toList();
     Long2IntOpenHashMap sharers = new Long2IntOpenHashMap();
@@ -186,7 +192,7 @@ final class Raises {
           asking.add(riser);
         }
       }
-      Long2ObjectMap<Sketch> rows = byId(wanted);
+      Long2ObjectMap<Sketch> rows = byId(wanted, 0);
       for (Riser riser : asking) {
         Sketch former = rows.get(riser.formerSupport);
         riser.hasFallen |= former != null && former.hidden();
@@ -233,7 +239,7 @@ final class Raises {
           rest.add(riser.row.id());
         }
       }
-      Long2ObjectMap<Sketch> rows = byId(wanted);
+      Long2ObjectMap<Sketch> rows = byId(wanted, room);
       unfinished(open).forEach(riser -> descend(riser, rows));
     }
   }
@@ -281,7 +287,12 @@ final class Raises {
   }
 
   private long mostRows() {
-    return 6L * limits.followRows();
+    return scaled(6L * limits.followRows());
+  }
+
+  /** Fewer rows on a small heap. */
+  private int scaled(long rows) {
+    return Math.clamp(source.replica().heap().scaled(rows), 1, Integer.MAX_VALUE);
   }
 
   /** A row that is hidden or missing has the top rank. */
@@ -289,15 +300,15 @@ final class Raises {
     return !row.rank().equals(Rank.TOP);
   }
 
-  private Long2ObjectMap<Sketch> byId(LongArrayList ids) {
+  private Long2ObjectMap<Sketch> byId(LongArrayList ids, int referents) {
     IdSet all = IdSet.of(ids.toLongArray());
     all.remove(Ids.ROOT);
     Long2ObjectMap<Sketch> rows = new Long2ObjectOpenHashMap<>(ids.size());
-    read(all).forEach(row -> rows.put(row.id(), row));
+    read(all, 1, referents).forEach(row -> rows.put(row.id(), row));
     return rows;
   }
 
-  private List<Sketch> read(IdSet ids) {
+  private List<Sketch> read(IdSet ids, int referrers, int referents) {
     List<Sketch> rows = new ArrayList<>();
     // With few partitions, few nodes share the rows of a round, and each sends them in one reply.
     int most =
@@ -305,7 +316,9 @@ final class Raises {
     for (IdSet unread = ids.copy(); !unread.isEmpty(); ) {
       List<JudgeCalls.Sketches> replies =
           source.askEach(
-              unread.take(most), (to, some) -> new JudgeCalls.GetSketches(to, source.view(), some));
+              unread.take(most),
+              (to, some) ->
+                  new JudgeCalls.GetSketches(to, source.view(), some, referrers, referents));
       replies.forEach(reply -> rows.addAll(reply.rows()));
     }
     return rows;

@@ -1,5 +1,7 @@
 package winnow.collector.search;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import winnow.collector.index.CollectorTuning;
 import winnow.collector.reading.Viewpoint;
@@ -42,7 +44,25 @@ public final class SearchCalls {
       long[] referrers,
       boolean allReferrers,
       long[] referents,
-      boolean allReferents) {}
+      boolean allReferents) {
+    /** With at most so many referrers, and with no referents if it has more than so many. */
+    public Sketch cutTo(int mostReferrers, int mostReferents) {
+      boolean fits = referents.length <= mostReferents;
+      return new Sketch(
+          id,
+          anchor,
+          used,
+          due,
+          rank,
+          supported,
+          released,
+          hidden,
+          Arrays.copyOf(referrers, Math.min(referrers.length, mostReferrers)),
+          allReferrers && referrers.length <= mostReferrers,
+          fits ? referents : LongArrays.EMPTY_ARRAY,
+          allReferents && fits);
+    }
+  }
 
   /** Which edges a flood follows. */
   public enum Along {

@@ -38,6 +38,7 @@ import winnow.runtime.Counters;
 import winnow.runtime.Damaged;
 import winnow.runtime.Disk;
 import winnow.runtime.Gauge;
+import winnow.runtime.Heap;
 import winnow.runtime.KeyValueReader;
 import winnow.runtime.KeyValues;
 import winnow.runtime.Loop;
@@ -452,6 +453,11 @@ public final class LocalReplica<S>
   @Override
   public <T extends Record> T tuning(T standard) {
     return lane.host().tuning(standard);
+  }
+
+  @Override
+  public Heap heap() {
+    return lane.host().heap();
   }
 
   @Override

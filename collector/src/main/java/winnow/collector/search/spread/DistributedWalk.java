@@ -51,6 +51,9 @@ public final class DistributedWalk {
    */
   private static final long NARROW = 4;
 
+  /** A node's workers may hold one part in so many of its heap for a flood down the supports. */
+  private static final int HEAP_PARTS = 4;
+
   /** How often a flood that has run out renews its marks, in the time that they last. */
   private static final int RENEWALS = 4;
 
@@ -282,6 +285,7 @@ public final class DistributedWalk {
     IdSet lost = losses.among(plan.workers(), gone, answers, seeds.unreachable());
     jumpAlongChains(reports);
     cutShort |= plan.name().along().isOfAFall() && hasGoneTooFar(reports);
+    cutShort |= holdsTooMuch(answers);
     mostWaiting = reports.stream().mapToLong(Report::waiting).max().orElse(0);
     plan.workers().stream()
         .filter(worker -> lost.contains(worker.id()))
@@ -326,6 +330,14 @@ public final class DistributedWalk {
   private boolean isNarrow(List<Report> reports) {
     long visited = reports.stream().mapToLong(Report::visited).sum();
     return visited / NARROW / context.limits().spreading().sampleEvery() < depth;
+  }
+
+  /** It takes every collector to have as large a heap as this one. */
+  private boolean holdsTooMuch(Map<Plan.Contact, Report> answers) {
+    Map<String, Long> byNode = new TreeMap<>();
+    answers.forEach((worker, report) -> byNode.merge(worker.address(), report.bytes(), Long::sum));
+    long most = context.replica().heap().part(HEAP_PARTS);
+    return byNode.values().stream().anyMatch(bytes -> bytes > most);
   }
 
   private boolean hasGoneTooFar(List<Report> reports) {

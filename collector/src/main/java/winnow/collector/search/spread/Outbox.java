@@ -63,6 +63,7 @@ final class Outbox {
   private final int[] routeOfPartition;
   private List<Route> routes = List.of();
   private long depth;
+  private long edgeBytes;
 
   /** It sends only while {@code active} holds, and goes on at the next {@link #flush}. */
   Outbox(Replica replica, CollectorTuning limits, BooleanSupplier active) {
@@ -85,10 +86,15 @@ final class Outbox {
     }
     replaced.removeAll(routes);
     replaced.forEach(route -> add(new IdSet(), route.ids.all, route.aside.all));
-    replaced.forEach(route -> add(route.edges));
+    replaced.forEach(route -> route(route.edges));
   }
 
   void add(List<Edges> edges) {
+    edges.forEach(some -> edgeBytes += some.packed().length);
+    route(edges);
+  }
+
+  private void route(List<Edges> edges) {
     edges.forEach(some -> routes.get(routeOfPartition[some.partition()]).edges.add(some));
   }
 
@@ -120,6 +126,12 @@ final class Outbox {
   /** The node whose worker has this partition. */
   String addressOf(int partition) {
     return routes.get(routeOfPartition[partition]).to.address();
+  }
+
+  /** The memory of all that it keeps for a worker that may replace another. */
+  long bytes() {
+    return edgeBytes
+        + routes.stream().mapToLong(route -> route.ids.all.bytes() + route.aside.all.bytes()).sum();
   }
 
   /** Whether all has been acknowledged. */

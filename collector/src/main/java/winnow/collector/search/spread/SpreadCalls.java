@@ -58,6 +58,7 @@ final class SpreadCalls {
    * @param changes rises whenever it is given more to do
    * @param idle it has nothing to visit, and all that it sent has been acknowledged
    * @param waiting ids that it has yet to visit, or is visiting
+   * @param bytes about how much memory it holds for a flood down the supports
    * @param unreachable the workers that it cannot deliver to
    * @param halted empty, or one reply that says why the flood must end early
    */
@@ -70,6 +71,7 @@ final class SpreadCalls {
       long waiting,
       long depth,
       Effort effort,
+      long bytes,
       long[] unreachable,
       List<Followed> halted,
       ChainSampler.News news) {
@@ -84,6 +86,7 @@ final class SpreadCalls {
           0,
           0,
           new Effort(0, 0),
+          0,
           new long[0],
           List.of(),
           ChainSampler.News.none());

@@ -151,6 +151,7 @@ final class Worker {
         waiting() + visiting,
         depth,
         effort(),
+        current.name().along().followsSupports() ? bytes() : 0,
         outbox.unreachable(),
         halted,
         survey == null ? ChainSampler.News.none() : survey.takeNews());
@@ -334,6 +335,11 @@ final class Worker {
     visiting = 0;
     busyMs = effort().busyMs();
     stepBeganMs = OptionalLong.empty();
+  }
+
+  /** The partitions' trails hold what it has visited once more. */
+  private long bytes() {
+    return outbox.bytes() + seen.bytes() + 2 * visited.bytes() + aside.bytes() + spared.bytes();
   }
 
   private Effort effort() {
