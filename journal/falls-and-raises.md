@@ -96,7 +96,7 @@ Workers that keep their own marks as the fence would spare that. So the target o
 
 The judge's model was not extended. The simulator's oracle checks every verdict against a walk of the whole graph, and the ranks after every record.
 `ManyUnseatedStoriesTest` draws sites with birth ranks, after a build, during a mend, and with collectors that crash in the floods and between the raises. 150 further sites of each kind were clean with the second version.
-It catches seven mutants: no second flood, no check of the rescued, no border, a raise onto what rests on it, a raise that leaves that behind, raises that conflict, and an unproven chain. **No test shows that a mend must begin again.**
+It catches seven mutants: no second flood, no check of the rescued, no border, a raise onto what rests on it, a raise that leaves that behind, raises that conflict, and an unproven chain. `SupportStoriesTest.aMendBeginsAgainAfterAReseating` shows that a mend begins again, but no test builds the cycle that this prevents.
 
 ## What is left
 

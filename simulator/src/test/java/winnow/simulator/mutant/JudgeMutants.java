@@ -228,6 +228,12 @@ final class JudgeMutants {
               "WRONG_VERDICT"),
           new Told(
               new Mutant(
+                  "raise_ends_a_mend", drop("collector/judge/Verdicts", "hasReseated = true;")),
+              "index.SupportStoriesTest",
+              "aMendBeginsAgainAfterAReseating",
+              "has begun again"),
+          new Told(
+              new Mutant(
                   "support_ranks_lower_in_large",
                   never(SERVICE, "!row.rank().maySupport(resting.rank())")),
               "sweep.RankStoriesTest",

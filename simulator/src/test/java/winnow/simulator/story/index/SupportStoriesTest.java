@@ -109,6 +109,33 @@ class SupportStoriesTest {
     assertThat(story.present(folder)).isEmpty();
   }
 
+  /** A reseating may move what the flood has reached below what it has yet to reach. */
+  @Test
+  void aMendBeginsAgainAfterAReseating() {
+    story.treeWithParentPointers(60, 1);
+    buildWithoutAFlood();
+    long archive = story.child(ROOT);
+    long[] pictures = story.newIds(2_500);
+    story.commit(
+        draft -> LongStream.of(pictures).forEach(it -> draft.create(it).link(archive, it)));
+    long page = story.child(ROOT);
+    awaitVerdict(
+        story.commit(draft -> LongStream.of(pictures).forEach(it -> draft.link(page, it))));
+    story.world.wires().heal();
+    story.world.wires().delay(message -> is("Step").test(message) ? 500 : 0);
+    runUntilSent(is("GetLines"));
+    var hasBegunAgain = new AtomicBoolean();
+    story.world.wires().watch(it -> hasBegunAgain.compareAndSet(false, is("Enlist").test(it)));
+
+    awaitVerdict(story.unlink(ROOT, archive));
+    story.world.runFor(20_000);
+
+    assertThat(story.counted("objects_reseated")).isPositive();
+    assertThat(hasBegunAgain).as("the flood has begun again").isTrue();
+    story.world.wires().heal();
+    assertEveryCopyHasItsSupports();
+  }
+
   /** Each flood gets further along the queue than the last, or a slow one loses its head. */
   @ParameterizedTest
   @ValueSource(longs = {0, 600})
