@@ -41,3 +41,33 @@ So the serial part would fill a core at about 70,000 commits a second. That is a
 - Beyond about 10,000 busy objects in a partition, some sums are made again for each batch. An hour's backlog has not been run.
 
 That limit later stopped a fleet run, and [epochs and entries](epochs-and-entries.md) replaced the sums.
+
+## On 64 machines
+
+After a detach of 50 million, the judge went at 1.0 to 1.3 times the commit rate, against a target of 5. A round took 0.7 s, and a pass of seven rounds covered 6 s of commits. The judge's collector used 0.4 of a core, so it mostly waited.
+Every round needs the slowest machine, and most need the hot partition. There the overtakers' reads of hubs were 27% of the samples.
+
+| change | what it gains by itself |
+| --- | --- |
+| An object that is linked only to its support is a **leaf**. A partition names those in a set, and the pass counts them with the support. An object with one referrer falls without a search | The pass's samples: 5,630 to 2,585 for 4.5 million objects in trees, and 1,331 to 671 for about 185,000 editorial commits. One run each, and the first of each had busier cores |
+| After a large verdict, only members of large detaches need a look at their rows. Before, every change in the backlog did | Not timed alone. With the others, 4.2 rows a commit where there were 4.9 |
+| With many partitions a pass aims at 1.6 times its size, gets there in two steps, and keeps that span. It is still halved at 2 | A pass covers 14 to 16 s of 4,000 commits a second, from 10 s with leaves alone |
+| The scan of a hub's changes tests each id in a tight loop | Not timed |
+
+On one machine, a patch held the judge for 45 s of the editorial load behind a detach, with 256 partitions and six collectors. Then the load was stopped. These are three alternating runs of about 200,000 commits, on five cores at a load average of over 100.
+
+| | before | after |
+| --- | --- | --- |
+| passes | 10, 10, 11 | 6, 6, 7 |
+| rounds | 65, 73, 79 | 44, 41, 49 |
+| index rows for a commit | 4.6, 5.3, 4.9 | 4.9, 3.9, 4.2 |
+| CPU of the judge's collector for a commit, µs | 47, 58, 49 | 48, 44, 53 |
+| commits a second | 18,300, 12,100, 12,400 | 14,900, 15,000, 14,000 |
+
+**So the rounds fell by two fifths, and CPU and time showed no clear gain here.** In the last pair the pass's samples fell by only 17%. That collector also applied the verdicts to 128 copies, where one of 64 machines has 12.
+
+**The target is probably still missed.** At 0.7 s a round, a pass of 15 s gives about three times the commit rate. That is arithmetic. A pass that takes over a second now logs where its time went.
+The bottleneck is seven or eight rounds in turn, then the verdict, and then the hot partition's applying of it. Two cures were not built:
+
+- Begin the next pass before the last verdict is applied. Its rows' marks and supports are as of that verdict, so the judge would have to lay its own over them.
+- Contract a whole document in its partition. Parts that show a shared asset can be that asset's support, so they would need their rows back in mid-pass.

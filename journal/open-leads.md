@@ -30,7 +30,7 @@ Each was read in the code or seen once, by a model. None has a test. Remove a li
 
 - On four saturated cores, one small detach of the editorial load was judged for 60 s. Up to 256 tops of a commit are searched one after another, which may be why.
 - A dead chain of 200,000 links that commits had loaded cost 113 index rows for each link, before scans had to wait.
-- Commits of a few thousand orphans each are judged one at a time, with several records each. A job that makes thousands of them has not been timed.
+- A [run of mid-sized deletions](runs-of-commits.md#what-is-left) is judged on one core, and has not been timed beyond six million objects. A run of such undos still goes one at a time.
 - A verdict is applied in one step. One link that brings back the orphans of very many small commits rewrites all their rows in one save.
 - The judge [catches up](judge-catching-up.md) at about 27,000 commits/s, on a loop that other copies share. Nobody has run it at 40,000 commits/s, or with hundreds of partitions.
 - A large group that older orphans refer to is searched again whole, though a search from those orphans would do.

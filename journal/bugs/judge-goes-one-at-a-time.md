@@ -11,7 +11,7 @@
 **Cause,** by the tester's reading. `Confirm` decides objects in batches, and gives up past about 16 rows for each. The rest are climbed from one at a time, with a round trip for each link. And a commit with over 2,048 orphans is judged by itself, but is too small for its walk to spread.
 
 **Fix.** The workers find the dead among all unseated objects together, and the living move up in rank without a climb. [Falls and raises](../falls-and-raises.md) has the options that lost, the wrong guesses and the figures.
-The pictures now take 1.9 s and 5,672 calls, and the documents 2,328 calls. For the third shape, a pass now takes a run of such commits.
+The pictures now take 1.9 s and 5,672 calls, and the documents 2,328 calls. For the third shape, a pass now takes [a run of such commits](../runs-of-commits.md).
 
 **Cost.** A verdict has a new field, so raises begin only once an upgrade is finalized. A reseating makes a mend of supports begin again.
 
