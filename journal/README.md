@@ -29,6 +29,8 @@ Bugs have [an index of their own](bugs/README.md).
 - [One pass judges an epoch](one-pass.md)
 - [Overtaking on every collector](overtaking.md)
 - [From the walk to the verdict, and catching up](walk-to-verdict.md)
+- [Deciding a large commit's unseated objects together](falls-and-raises.md)
+- [A run of mid-sized commits shares one pass](runs-of-commits.md)
 
 ## Reclaiming, and its pace
 
@@ -49,6 +51,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Everyday reclaiming among many partitions](everyday-reclaiming.md)
 - [What a dead object costs, and what its index rows and headers add](cost-of-a-dead-object.md)
 - [What happens after the window, and who pays for it](after-the-window.md)
+- [What a commit waits for while a burst is prepared](commits-before-space.md)
 
 ## The index and the audit
 
@@ -66,6 +69,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [Audits and builds for two billion objects](audits-that-go-on.md)
 - [A lost partition is built alone](partial-builds.md)
 - [Supports are mended through the log](mending-supports.md)
+- [Large commits in an epoch, and what entries cost](large-commits-in-an-epoch.md)
 
 ## Stores and disk space
 
@@ -86,6 +90,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [What each step expands into](what-each-step-expands-into.md)
 - [One floor decides which versions outlast the window](pruning-floor.md)
 - [Data that only waits is written once](waiting-rows.md)
+- [One rule for returning the space of rows](one-rule-for-compacting.md)
 
 ## The ledger
 
@@ -209,6 +214,7 @@ Bugs have [an index of their own](bugs/README.md).
 - [The upgrade to 0.5.0, and a soak of two hours](tested-for-0.5.0.md)
 - [The reproduction scripts of earlier bugs, run before 0.5.0](reproductions-for-0.5.0.md)
 - [Testing after 0.5.0](tested-after-0.5.0.md)
+- [What testers found beside the faster judge](tested-with-the-faster-judge.md)
 
 ## Measurements
 
@@ -231,3 +237,5 @@ Bugs have [an index of their own](bugs/README.md).
 - [What would gain most after 0.3.0](after-0.3.0.md)
 - [Counters for diagnosis, as of 0.3.0](counters.md)
 - [What the fixes since 0.5.0 cost a commit](cost-of-the-fixes-since-0.5.0.md)
+- [The real shape](the-real-shape.md)
+- [What a hub of three million referrers costs](what-a-hub-costs.md)

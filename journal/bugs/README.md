@@ -29,6 +29,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A damaged file in a bucket was taken for an endless outage](damage-in-a-bucket-was-taken-for-an-outage.md)
 - [`--dir` with a copy of a folder acted on the original](dir-of-a-copy-reached-the-original.md)
 - [One object that edits had grown blocked every import](edited-object-blocked-every-import.md)
+- [Emptied wide lists killed a standby's store at every start](emptied-lists-killed-a-standby.md)
 - [An export across a forced recovery held half a commit](export-across-a-recovery.md)
 - [An export that met an import wrote a part of it as the whole](export-during-an-import.md)
 - [An export failed if every store restarted just before its end](export-lost-its-marker.md)
@@ -178,6 +179,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An undo of links gave up the order without need](undo-of-links-gave-up-the-order.md)
 - [An undo of links took back a later delete and a later move](undo-of-links-took-back-a-later-delete.md)
 - [The outcome of an undo did not say how it differed from its plan](undo-outcome-hid-differences.md)
+- [An undo of links reported success, though its parents had been reclaimed](undo-passed-over-reclaimed-parents.md)
 - [A pause did not keep what the commits of 0.2.0 had replaced](undo-refused-after-an-upgrade.md)
 - [Harmless undos were refused until an upgrade was finalized](undo-refused-before-finalizing.md)
 - [An undo restored a body that named a reclaimed object](undo-restored-a-body-with-a-reclaimed-id.md)
@@ -202,7 +204,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A deposed leader told collectors the old sweep limit](deposed-leader-told-the-limit.md)
 - [An earlier commit's orphan hid a detach from the sweep limit](earlier-orphan-hid-a-large-detach.md)
 - [A large set was refused inside its window, for the size of a store's heap](early-set-had-no-room.md)
-- [A folder that has lost a page does not overtake the judge (open)](folder-that-lost-a-page-did-not-overtake.md)
+- [A folder that had lost a page did not overtake the judge](folder-that-lost-a-page-did-not-overtake.md)
 - [A detach was taken for an edit, once the path above it was forgotten](forgotten-path-hid-a-detach.md)
 - [The judge fetched a whole backlog at once, and scanned a wide commit into memory](judge-fetched-a-backlog-at-once.md)
 - [The judge takes three ordinary shapes one object or one commit at a time](judge-goes-one-at-a-time.md)
@@ -211,6 +213,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An order with no ticket took away the guard against emptying the database](late-order-dropped-the-default-guard.md)
 - [A lowered sweep limit did not stop a pending detach](lowered-limit-missed-early-sets.md)
 - [A small detach with many tops held the judge for a minute](many-tops-held-the-judge.md)
+- [A search's marks outlived the sweep limit under which they were made](marks-outlived-the-limit.md)
 - [Moving one document out of a detached folder let the detach pass the sweep limit](move-out-split-the-count.md)
 - [A worker that could not send cost its receivers their shares](mute-worker-cost-its-receivers.md)
 - [After a rebuild, a preview's row claimed one top where it had several](old-garbage-claimed-one-top.md)
@@ -219,6 +222,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [An upgrade under a pause forgot a pending approval, and a partial re-link then let the rest go](pause-hid-a-question.md)
 - [A pause kept the versions of moves that were judged late](pause-kept-what-a-late-judge-cleared.md)
 - [A large detach was not listed if a folder below its top had parent pointers](probe-took-undecided-for-small.md)
+- [A burst's index rows waited behind small sets](purge-waited-for-overtakers.md)
 - [While a question stood, every later candidate stayed in the queue](question-held-the-cursor.md)
 - [The status asked about sweep 0, whose objects were already reclaimed](question-with-the-id-0.md)
 - [A rebuild ended or shrank questions of the sweep limit](rebuild-ended-questions.md)
@@ -266,7 +270,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [The lags left out time in which the ledger had no leader](lag-leaves-out-time-with-no-leader.md)
 - [The reclaim lag missed the releases that were not in memory](lag-missed-batches-not-in-memory.md)
 - [The reclaim lag grew although nothing was left](lag-outlived-its-settled-list.md)
-- [The reclaim lag was two seconds too low after restarts of the ledger](lag-was-low-after-ledger-restarts.md)
+- [A longer window took time off the reclaim lag that a hold had taken off already](lag-was-low-after-ledger-restarts.md)
 - [Lags fell when a node restarted](lags-low-after-a-restart.md)
 - [A new leader understated the purge and erasure lags](lags-low-after-election.md)
 - [A late judge was called "suspended"](late-judge-was-called-suspended.md)
@@ -285,6 +289,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A restore with no orphans suspended the promise for a window](restore-suspended-the-promise.md)
 - [`resume 0` ended whichever pause stood](resume-zero-ends-any-pause.md)
 - [`serve --grace` was ignored on an existing folder](serve-ignored-a-longer-window.md)
+- [A later, smaller refusal ended the keeping of a refused paste's target](smaller-refusal-ended-the-keeping.md)
 - [With 30,000 questions, a status stopped all commits](status-stopped-commits.md)
 - [An order with another order's ticket was answered with success and not carried out](ticket-for-another-order.md)
 - [The lag of a store's undated files began again with each leader](undated-files-began-again-with-each-leader.md)
@@ -378,10 +383,11 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A returning store replayed the log until its disk had no byte left](returning-store-filled-its-disk.md)
 - [Saves on a full disk used up the reserve, and stopped every store](saves-used-up-the-reserve.md)
 - [A store with too small a disk stopped commits on a roomy cluster](small-store-stopped-commits.md)
-- [A sparse burst gives back only half of its space](sparse-burst-keeps-its-rows.md)
+- [A sparse burst gave back only half of its space](sparse-burst-keeps-its-rows.md)
 - [Tiny scattered bodies kept their space](specks-keep-their-space.md)
 - [A store with a stalled disk kept dead bodies in the ledger's log, and counted as healthy](stalled-store-keeps-bodies-in-the-log.md)
 - [Expired bodies stayed while the floor stood, and the lag was 0](standing-floor-kept-expired-bodies.md)
+- [A store erased nothing until it had looked up every region](start-checked-every-region.md)
 - [Starved compactions stalled saves](starved-compactions-stalled-saves.md)
 - [A restarted store moved bodies for a set that had been given up](store-planned-for-a-set-that-had-ended.md)
 - [After a forced recovery, stores without room for two generations never served again](stores-ahead-lacked-room.md)
@@ -504,6 +510,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [Dead clients kept their connections for an hour](dead-clients-kept-connections.md)
 - [Dropping a much repeated id from a wide list stalled its stores](drop-of-a-repeated-id-stalled-stores.md)
 - [Adding a document to one of several wide folders loaded the whole list](edits-loaded-whole-lists.md)
+- [Edits of many wide lists stalled other commits](edits-of-cold-lists-stalled-commits.md)
 - [A fetch was answered at a lost TID](fetch-answered-at-a-lost-tid.md)
 - [A late finish committed a transaction whose abort was lost](finish-after-a-lost-abort.md)
 - [Previews had no bound, and the largest reads starved](floods-of-large-calls.md)
@@ -581,6 +588,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [After a takeover, a refused read was taken for "no such version"](refused-read-was-taken-for-no-version.md)
 - [`relink` was taken between a migration and the site's first start](relink-taken-after-a-migration.md)
 - [`winnow-zodb restore --oid` brought back an old version, or a folder's front page](restore-by-oid-took-a-namesake.md)
+- [`winnow-zodb restore` failed again and again beside one editor](restore-lost-to-one-editor.md)
 - [On a migrated site, `winnow-zodb restore` lost comments and history](restore-took-the-keeper-for-a-user.md)
 - [`winnow-zodb restore` turned back a live object, and hid Plone's comments](restore-turned-back-a-live-object.md)
 - [An item that was restored twice could get a wrong place in its folder](restored-twice-took-a-wrong-place.md)
