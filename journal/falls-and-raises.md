@@ -85,14 +85,14 @@ The target was 60 s for 50 million objects. One machine had shown none of this.
 
 **Our wrong guess** was that the judge's core would bind, through its three million lines. Nearly all machines were idle for nearly all of the time.
 
-The fourth version [took 121 s there](the-real-shape.md#the-second-run).
+The fourth version [took 122 s there](the-real-shape.md#the-second-run).
 
 ### Histories like git's: an attempt that was not kept
 
 [This patch](tangles-by-falls.patch) to `dcbee9a6` has the judge make a fall wherever it would [sift](sifts.md), from all of the commit's tops together, with shortcuts that each worker finds from its own samples.
 It passes `aLargeSiftDoesNotPassEveryRowThroughOneCollector`. A history of 1.3 million objects took 34 s, and the sift 46 s beside it. Half of that went to the survivors' climbs along the main line.
 But with 4.9 million, the first flood took 57 s and **collectors of 1 GiB then ran out of heap,** which the sift does not. A hash id takes 16 bytes in each set that holds it, and the judge copies the entered set three times for the fence.
-Workers that keep their own marks as the fence would spare that. So the target of 20 million in three minutes is missed, and the sift stays.
+Workers that keep their own marks as the fence would spare that. With the sift, 4.3 million orphans had their verdict in 241 s. So the target of 20 million in three minutes is missed, and the sift stays.
 
 ## Checks
 

@@ -113,4 +113,4 @@ These were other machines, with a least round trip of 2 ms, and each commit has 
 4. **Builds take 37 times their limit,** and their owner is starved by the store beside it.
 5. **Gateways still take 3.4 cores,** though they answer from memory. On these machines the kernel and tunnels take as much again.
 
-[The run with two billion objects](two-billion-objects.md#the-second-attempt) has a table of its own.
+[The run with two billion objects](two-billion-objects.md#the-second-attempt) has a table of its own, and so has [the real shape](the-real-shape.md#the-second-run).

@@ -305,6 +305,7 @@ Each file records one bug, with its cause and what was done about it. The [known
 - [A live referent ended sifting](a-live-referent-ended-sifting.md)
 - [A sweep overslept the end of a longer window](a-sweep-overslept-a-longer-window.md)
 - [A build that ended before it wrote kept the next one waiting](abandoned-build-kept-its-table.md)
+- [An audit doubts an object that the judge is reviving (open)](audit-doubted-what-was-being-revived.md)
 - [An audit called a sound index wrong after a store restarted](audit-lost-a-question-with-its-store.md)
 - [An audit read its marks while another thread added to them](audit-read-marks-while-they-grew.md)
 - [Two audits blamed a sound index](audits-blamed-a-sound-index.md)
